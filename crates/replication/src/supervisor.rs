@@ -296,7 +296,8 @@ impl Supervisor {
             self.handle_term(now, &state.peer, state.term);
         }
         let RoleState::Lead(leader) = &mut self.role_state else {
-            if is_starting_twin {
+            // A known copy has taken a new node id as it stepped down, and may enroll.
+            if is_starting_twin && self.is_twin(state) {
                 self.follower.replace_cloned_node_id();
             }
             self.node.record_last_answer(state);
@@ -325,7 +326,9 @@ impl Supervisor {
             );
             self.node.step_down(now);
             // A vote with the id of the original would let a candidate win without its last commits.
-            self.follower.replace_cloned_node_id();
+            if self.is_twin(state) {
+                self.follower.replace_cloned_node_id();
+            }
             (self.node).stage_record(|record| record.primary = Some(state.peer.clone()));
             self.resume_following(now);
         } else if let Some(log) = state.log.filter(|_| !state.has_live_primary)

@@ -237,10 +237,20 @@ pub fn plan_command(
                 let standing = find_standing(current, &follower.peer, follower.process);
                 matches!(standing, Some((index, Standing::Replaced)) if current.voters[index].node_id == node_id)
             };
+            // A clone enrolls only once the voters are too few, but such a removal is refused.
+            let is_required_clone = |follower: &&LiveFollower| {
+                follower.is_clone
+                    && !has_pending_rise
+                    && current.find_voter(node_id).is_some()
+                    && current.voters.len() <= current.sync_follower_count + 1
+                    && find_standing(current, &follower.peer, follower.process).is_none()
+                    && !current.removed_ids.contains(&follower.peer.node_id)
+            };
             let mut ready_followers = followers.iter().filter(|follower| follower.is_ready);
             if is_loss
                 && can_swap_voter(current, has_pending_rise)
-                && let Some(follower) = ready_followers.find(is_replacement)
+                && let Some(follower) = (ready_followers.clone().find(is_replacement))
+                    .or_else(|| ready_followers.find(is_required_clone))
             {
                 set_voter(&mut next, &follower.peer, followers);
             }

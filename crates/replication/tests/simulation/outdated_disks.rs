@@ -171,6 +171,46 @@ fn clone_takes_a_new_node_id_and_no_vote() {
 }
 
 #[test]
+fn clone_replaces_a_lost_voter_at_another_address_if_commits_need_it() {
+    for count in 1..=3 {
+        let mut cluster = create_cluster(count, count);
+        let disk = cluster.machines[FOLLOWER].disk.clone_disk();
+        let clone = cluster.add_machine(disk, Some(PRIMARY));
+        cluster.start_node(clone).unwrap();
+        cluster.run_for(Duration::from_secs(3));
+        cluster.wait_for_convergence(clone);
+        cluster.crash_node(FOLLOWER);
+        cluster.log_command(&format!("COMMIT - {}", format_put("blocked", 10)));
+        let commit_lsn = cluster.get_database(PRIMARY).get_appended_position().lsn;
+        cluster.restart_node(clone, None);
+        cluster.run_for(Duration::from_secs(5));
+        let progress = cluster.get_status(PRIMARY).progress.unwrap();
+        assert!(progress.contains("member remove --lost"), "{progress}");
+
+        cluster.declare_lost(PRIMARY, FOLLOWER);
+
+        cluster.wait_until(|cluster| cluster.get_database(PRIMARY).get_applied_lsn() > commit_lsn);
+        cluster.wait_for_convergence(clone);
+    }
+}
+
+#[test]
+fn file_copy_that_has_found_its_original_becomes_a_voter() {
+    for primary in [PRIMARY, FOLLOWER] {
+        let mut cluster = create_cluster(1, 0);
+        let disk = cluster.machines[PRIMARY].disk.copy_disk();
+        if primary != PRIMARY {
+            cluster.run_admin_command(primary, PROMOTE).unwrap();
+        }
+        let copy = cluster.add_machine(disk, None);
+        cluster.start_node(copy).unwrap();
+        cluster.run_for(Duration::from_secs(10));
+        let membership = cluster.get_status(primary).membership.unwrap();
+        assert_eq!(membership.voters.len(), 3, "{primary}");
+    }
+}
+
+#[test]
 fn clone_that_has_found_its_original_cannot_vote_for_it() {
     for primary in [PRIMARY, FOLLOWER] {
         let mut cluster = create_cluster(1, 0);
