@@ -619,6 +619,13 @@ impl Leader {
         };
         let plan_withdrawal =
             || plan_vote_withdrawal(&current.membership, &self.followers).filter(|_| is_committed);
+        // A third voter that is not committed yet does not make its replacement safe.
+        let keeps_only_follower = |next: &Membership| {
+            (current.membership.voters.iter()).all(|voter| {
+                next.find_voter(voter.node_id).is_some()
+                    || !self.could_elect_old_disk(Some(voter.node_id))
+            })
+        };
         // No new voter helps a pending rise of k to commit. The voters after a second change, or
         // after one that adds several, could elect a node without any that knows an earlier set.
         if self.can_log_membership()
@@ -629,6 +636,7 @@ impl Leader {
                 &self.followers,
                 &cascaded,
             )
+            .filter(keeps_only_follower)
             .or_else(plan_moves)
             .or_else(plan_withdrawal)
         {

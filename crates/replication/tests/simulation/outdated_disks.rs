@@ -588,3 +588,24 @@ fn repeated_copies_of_a_primary_keep_its_lsns_below_the_limit() {
     let progress = cluster.get_status(PRIMARY).progress.unwrap();
     assert!(progress.contains("would exhaust the LSNs"), "{progress}");
 }
+
+#[test]
+fn pending_third_voter_lets_no_node_replace_the_only_follower() {
+    let mut cluster = create_cluster(1, 1);
+    cluster.crash_node(FOLLOWER);
+    let third = cluster.start_follower(PRIMARY);
+    cluster.wait_until(|cluster| cluster.get_status(PRIMARY).membership.unwrap().voters.len() == 3);
+    cluster.set_reachable(third, false);
+    cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
+    cluster.run_for(Duration::from_secs(5));
+    cluster.set_reachable(third, true);
+    cluster.log_command(&format!("COMMIT - {}", format_put("blocked", 10)));
+    let lsn = cluster.get_database(PRIMARY).get_appended_position().lsn;
+
+    // The follower may only have moved, and could elect an old disk of the primary.
+    cluster.run_for(Duration::from_secs(10));
+    assert!(cluster.get_database(PRIMARY).get_applied_lsn() < lsn);
+
+    cluster.declare_lost(PRIMARY, FOLLOWER);
+    cluster.wait_until(|cluster| cluster.get_database(PRIMARY).get_applied_lsn() > lsn);
+}
