@@ -151,13 +151,16 @@ impl FailureDetector {
             }
             None if self.is_asynchronous_primary(&own, answers) => {
                 self.next_poll_at = now + timings.reconnect_interval;
-                // The stored set can be that of an earlier primary, which names this node.
-                for state in answers
-                    .iter()
-                    .filter(|state| shows_lost_promotion(state, &own))
-                {
+                for state in answers {
                     self.node.stage_record(|record| {
-                        record.followers.adopt_if_later(&state.followers);
+                        if shows_lost_promotion(state, &own) {
+                            // The stored set can be that of an earlier primary, which names this node.
+                            record.followers.adopt_if_later(&state.followers);
+                        } else if state.followers.primary_id == Some(record.node_id) {
+                            // If the source is lost, a member of either set may hold its frames.
+                            record.is_standalone &=
+                                !record.followers.merge_if_later(&state.followers);
+                        }
                     });
                 }
                 return self.fetch_lost_frames(now, &own, survey, follower);

@@ -171,7 +171,7 @@ impl Leader {
                 lsn,
                 record.get_voter_sets(),
             ));
-            tracker.record_lost_voters(&shared.lost_ids);
+            tracker.record_lost_voters(&shared.lost_ids, Vec::new());
             if self.database.is_synchronous() && !was_synchronous {
                 tracker.record_first_synchronous_epoch();
             }
@@ -349,6 +349,16 @@ impl Leader {
         }
         if let Some(reason) = self.describe_blocked_change(now) {
             return Some(reason);
+        }
+        let successors = self.tracker.as_ref()?.list_possible_successors();
+        if !(successors.is_empty() || self.database.is_synchronous()) {
+            let addresses: Vec<&str> = successors.iter().map(|peer| &*peer.address).collect();
+            return Some(format!(
+                "MAXLAG is refused until the remaining followers answer, as the lost voters may \
+                 have promoted one of them (absent: {}){}",
+                addresses.join(", "),
+                format_loss_advice(&successors)
+            ));
         }
         let (memberships, own_peer) = (self.database.get_memberships(), self.node.get_peer());
         let answers = (self.followers.iter()).map(|follower| (&follower.peer, follower.process));
@@ -543,11 +553,15 @@ impl Leader {
                 ));
             }
             AdminCommand::RemoveLostNode(_) => {
+                let absent_followers = (self.node.get_record().followers.list_announced())
+                    .filter(|_| self.followers.is_empty())
+                    .cloned()
+                    .collect();
                 let result = self.node.update_record(|record| {
                     record.update_followers(|set| set.remove_members(removed_id.as_slice()));
                 });
                 result.map_err(|error| error.to_string())?;
-                tracker.record_lost_voters(removed_id.as_slice());
+                tracker.record_lost_voters(removed_id.as_slice(), absent_followers);
                 // It may have voted before its loss.
                 tracker.allows_disjoint_majorities(&membership)
             }

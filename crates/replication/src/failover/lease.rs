@@ -91,6 +91,12 @@ impl Lease {
         self.remove_settled_changes();
     }
 
+    /// Returns whether `lost_ids` are a majority of a set, which can have promoted any follower.
+    pub fn has_lost_majority(&self, lost_ids: &[NodeId]) -> bool {
+        let is_lost = |voter: &&Peer| lost_ids.contains(&voter.node_id);
+        (self.list_voter_sets()).any(|set| 2 * set.iter().filter(is_lost).count() > set.len())
+    }
+
     /// Forgets the earlier voters, which a synchronous commit has left unable to promote a node.
     pub fn clear_changes(&mut self) {
         self.changes.clear();

@@ -36,6 +36,9 @@ struct Progress {
     first_synchronous_lsn: Option<Lsn>,
     /// The voters of earlier memberships that the operator has declared lost.
     lost_ids: Vec<NodeId>,
+    /// The followers that lost voters may have promoted while no follower was streaming. They leave
+    /// the follower set once one streams, and the start-up check waits for them after a restart.
+    possible_successors: Vec<Peer>,
     /// Whether a follower has connected, left, changed its offer to vote or stored another
     /// follower set since the last refresh.
     has_follower_changed: bool,
@@ -80,6 +83,7 @@ impl QuorumTracker {
             lease: Lease::new(&newest.membership, first_lsn, voter_sets),
             first_synchronous_lsn: None,
             lost_ids: Vec::new(),
+            possible_successors: Vec::new(),
             has_follower_changed: false,
         };
         Self {
@@ -126,6 +130,7 @@ impl QuorumTracker {
             || follower.report.followers_version != report.followers_version;
         follower.report = report;
         follower.received_at = now;
+        progress.possible_successors.clear();
         if let Some(time) = report.heartbeat_time {
             (progress.lease).record_answer(peer.node_id, time, report.durable_lsn);
         }
@@ -145,6 +150,7 @@ impl QuorumTracker {
     pub fn record_answer(&self, node_id: NodeId, sent_at: Duration, lsn: Lsn) {
         if let Some(progress) = &mut *self.progress.lock() {
             progress.lease.record_answer(node_id, sent_at.into(), lsn);
+            (progress.possible_successors).retain(|peer| peer.node_id != node_id);
         }
     }
 
@@ -155,12 +161,23 @@ impl QuorumTracker {
         }
     }
 
-    /// Lets commits do without `node_ids`, which the newest membership has removed as lost.
-    pub fn record_lost_voters(&self, node_ids: &[NodeId]) {
+    /// Lets commits do without `node_ids`, which the newest membership has removed as lost. If a majority
+    /// is then lost, the lease waits for `absent_followers` instead.
+    pub fn record_lost_voters(&self, node_ids: &[NodeId], absent_followers: Vec<Peer>) {
         if let Some(progress) = &mut *self.progress.lock() {
             progress.lost_ids.extend(node_ids);
+            if self.needs_lease(progress) && progress.lease.has_lost_majority(&progress.lost_ids) {
+                progress.possible_successors = absent_followers;
+            }
+            (progress.possible_successors).retain(|peer| !node_ids.contains(&peer.node_id));
             progress.lease.remove_lost_voters(&progress.lost_ids);
         }
+    }
+
+    /// Returns the followers for which the lease waits in place of lost voters.
+    pub fn list_possible_successors(&self) -> Vec<Peer> {
+        (self.progress.lock().as_ref())
+            .map_or_else(Vec::new, |progress| progress.possible_successors.clone())
     }
 
     /// Records that the epoch frame ends asynchronous replication.
@@ -297,7 +314,7 @@ impl QuorumTracker {
     ) -> Option<Timestamp> {
         let progress = self.progress.lock();
         let progress = progress.as_ref()?;
-        if self.database.is_synchronous() {
+        if self.database.is_synchronous() || !progress.possible_successors.is_empty() {
             progress.confirmed_at
         } else {
             (progress.lease.get_confirmed_time(now, clock_running_since)).max(progress.confirmed_at)

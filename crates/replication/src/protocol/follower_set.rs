@@ -68,6 +68,21 @@ impl FollowerSet {
         }
     }
 
+    /// Adds the members of `other`, if that is a later set of the same primary. Returns whether it
+    /// was. The members that `other` has dropped stay, and the result ranks just below `other`, so
+    /// a follower that reports `other` still replaces it.
+    pub(crate) fn merge_if_later(&mut self, other: &Self) -> bool {
+        let is_later = other.primary_id == self.primary_id && other.get_rank() > self.get_rank();
+        if is_later {
+            (self.term, self.version) = (other.term, other.version.saturating_sub(1));
+            self.peers.retain(|peer| !other.contains(peer.node_id));
+            self.peers.extend_from_slice(&other.peers);
+            (self.unannounced_ids).retain(|&node_id| !other.contains(node_id));
+            self.unannounced_ids.extend(&other.unannounced_ids);
+        }
+        is_later
+    }
+
     /// Replaces this set with `other` if that is later. Returns whether it was.
     pub fn adopt_if_later(&mut self, other: &Self) -> bool {
         let is_later = other.get_rank() > self.get_rank();

@@ -511,3 +511,37 @@ fn repeated_promotions_abandon_the_seed_of_the_first_one() {
     });
     assert!(is_promoted);
 }
+
+/// `holder` joins after the disk is saved, or else leaves the set of the source before the rollback.
+#[test]
+fn old_disk_that_loses_its_seed_source_waits_for_each_known_follower() {
+    let (source, holder) = (1, 2);
+    for (joins_later, is_restarted) in [(true, false), (true, true), (false, false)] {
+        let mut cluster = create_cluster(if joins_later { 1 } else { 2 }, 0);
+        let snapshot = cluster.machines[PRIMARY].disk.clone_disk();
+        if joins_later {
+            cluster.add_follower(PRIMARY);
+        }
+        cluster.commit_rows("missed", 200, 1000);
+        cluster.wait_for_convergence(source);
+        cluster.wait_for_convergence(holder);
+        cluster.take_checkpoint(source);
+        let expected_digest = get_digest(&cluster.get_database(PRIMARY));
+        cluster.crash_node(holder);
+        if !joins_later {
+            cluster.run_for(Duration::from_secs(3));
+        }
+        cluster.restart_node(PRIMARY, Some(snapshot));
+        assert_eq!(crash_seed_source(&mut cluster, PRIMARY), source);
+        if is_restarted {
+            cluster.restart_node(PRIMARY, None);
+        }
+        cluster.run_for(Duration::from_secs(15));
+        cluster.declare_lost(PRIMARY, source);
+        cluster.assert_node_waits(PRIMARY, &format!("positions of followers {holder},"));
+
+        cluster.start_node(holder).unwrap();
+        assert_eq!(cluster.wait_for_primary(), PRIMARY);
+        assert_eq!(get_digest(&cluster.get_database(PRIMARY)), expected_digest);
+    }
+}

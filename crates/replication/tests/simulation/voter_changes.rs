@@ -294,3 +294,94 @@ fn election_names_the_removed_voter_for_which_it_waits() {
     cluster.declare_lost(PRIMARY, removed);
     assert_eq!(cluster.wait_for_primary(), PRIMARY);
 }
+
+fn get_primary_lag(cluster: &Cluster) -> Duration {
+    (cluster.get_node(PRIMARY)).get_lag(cluster.machines[PRIMARY].get_time())
+}
+
+/// Promotes the first spare with the vote of `ABSENT_VOTER`, which the primary then declares lost.
+/// Only `connected_spares` still reach the primary.
+fn assert_deposed_primary_has_lag(connected_spares: &[usize]) {
+    let mut cluster = create_partitioned_cluster();
+    cluster.set_reachable(ABSENT_VOTER, true);
+    cluster.run_for(SETTLING_TIME);
+    // The primary is frozen, so that it cannot learn of the promotion.
+    cluster.machines[PRIMARY].is_frozen = true;
+    cluster.set_reachable(PRIMARY, false);
+    cluster.set_reachable(SPARES[1], false);
+    cluster.run_for(SETTLING_TIME);
+    cluster.run_admin_command(SPARES[0], FORCE_PROMOTE).unwrap();
+    cluster.crash_node(ABSENT_VOTER);
+    cluster.set_reachable(SPARES[0], false);
+    cluster.machines[PRIMARY].is_frozen = false;
+    cluster.set_reachable(PRIMARY, true);
+    for &index in connected_spares {
+        cluster.set_reachable(index, true);
+    }
+    cluster.run_for(2 * SETTLING_TIME);
+    cluster.declare_lost(PRIMARY, ABSENT_VOTER);
+    cluster.run_for(SETTLING_TIME);
+    assert_eq!(cluster.get_status(PRIMARY).role, Role::Primary);
+    let lag = get_primary_lag(&cluster);
+    assert!(
+        lag > SETTLING_TIME,
+        "a deposed primary has a lag of {lag:?}"
+    );
+}
+
+#[test]
+fn loss_of_the_only_voting_follower_hides_no_promotion_from_an_isolated_primary() {
+    assert_deposed_primary_has_lag(&[]);
+}
+
+/// See `journal/bug-lost-only-voter-ends-lease.md`.
+#[test]
+#[should_panic(expected = "a deposed primary has a lag of 0ns")]
+fn loss_of_the_only_voting_follower_hides_no_promotion_from_a_primary_with_a_follower() {
+    assert_deposed_primary_has_lag(&[SPARES[1]]);
+}
+
+#[test]
+fn lease_without_voting_followers_waits_only_until_the_others_return_or_are_lost() {
+    let mut cluster = create_cluster(1, 0);
+    cluster.crash_node(ABSENT_VOTER);
+    cluster.run_for(SETTLING_TIME);
+    cluster.declare_lost(PRIMARY, ABSENT_VOTER);
+    assert_eq!(get_primary_lag(&cluster), Duration::ZERO);
+
+    let mut cluster = create_partitioned_cluster();
+    cluster.declare_lost(PRIMARY, ABSENT_VOTER);
+    assert_eq!(get_primary_lag(&cluster), Duration::ZERO);
+
+    for is_lost in [false, true] {
+        let mut cluster = create_partitioned_cluster();
+        (SPARES.into_iter()).for_each(|index| cluster.crash_node(index));
+        cluster.run_for(SETTLING_TIME);
+        cluster.declare_lost(PRIMARY, ABSENT_VOTER);
+        cluster.declare_lost(PRIMARY, SPARES[0]);
+        cluster.run_for(SETTLING_TIME);
+        assert!(get_primary_lag(&cluster) > SETTLING_TIME);
+        let progress = cluster.get_status(PRIMARY).progress.unwrap();
+        assert!(progress.contains("(absent: 3); run"), "{progress}");
+        match is_lost {
+            true => cluster.declare_lost(PRIMARY, SPARES[1]),
+            false => cluster.start_node(SPARES[1]).unwrap(),
+        }
+        cluster.wait_until(|cluster| get_primary_lag(cluster).is_zero());
+    }
+}
+
+/// See `journal/bug-restart-forgets-lost-voter.md`.
+#[test]
+#[should_panic(expected = "the previous change of voters is pending")]
+fn restarted_primary_remembers_a_lost_voter() {
+    let mut cluster = create_cluster(3, 0);
+    (1..3).for_each(|index| cluster.crash_node(index));
+    cluster.run_for(SETTLING_TIME);
+    cluster.declare_lost(PRIMARY, 1);
+    cluster.restart_node(PRIMARY, None);
+    cluster.wait_for_state(PRIMARY, State::Serving);
+    cluster.run_for(SETTLING_TIME);
+    cluster.declare_lost(PRIMARY, 2);
+    cluster.wait_until(|cluster| get_primary_lag(cluster).is_zero());
+}
