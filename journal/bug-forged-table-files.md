@@ -27,7 +27,7 @@ and the trailer. Nothing after it needs to fail. Every file from a backup, a see
 
 **Tests.** `forged_rows` in the engine, and `row_validator::tests::accepted_operands_fold_into_accepted_values`.
 
-**Cost.** An uncached read of such a file decompresses and decodes every row of its block. This was not measured.
+**Cost.** An uncached read of such a file decompresses and decodes every row of its block. Such reads [became 40% slower](cost-of-fixes.md#reads-that-miss-the-caches) with all fixes together.
 
 **Limits.** A restore or a seed accepts the file, and the first read or scrub of the block reports it. The files that a process has written itself are trusted until it restarts:
 whoever can change them can also kill it.

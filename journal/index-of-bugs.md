@@ -20,6 +20,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [An earlier release restored a newer backup, and then expired rows early](bug-backup-version-not-raised.md)
 - [A checkpoint's upload paused the log's](bug-checkpoint-upload-pauses-log.md)
 - [A client kept the database of the only node that answered at its start](bug-client-pins-minority-database.md)
+- [`member remove --lost` was refused although a clone could replace the voter](bug-clone-cannot-replace-lost-voter.md)
 - [A clone voted in place of its original, and a switchover lost commits](bug-clone-votes-for-its-original.md)
 - [`cluster` waited silently for a node that it would never start](bug-cluster-waits-silently.md)
 - [A burst of cold reads made cached reads fail](bug-cold-reads-refuse-cached-reads.md)
@@ -100,6 +101,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [One long read blocked all reads of large rows](bug-long-read-blocks-large-reads.md)
 - [A waiting node advised `--lost` for a running voter](bug-loss-advised-for-running-voter.md)
 - [After `repair --accept-data-loss`, new commits reused acknowledged LSNs](bug-lossy-repair-reuses-lsns.md)
+- [Declaring the only voting follower lost let a deposed primary pass `MAXLAG`](bug-lost-only-voter-ends-lease.md)
 - [Declaring a voter lost let a deposed asynchronous primary pass `MAXLAG`](bug-lost-voter-shrinks-lease.md)
 - [One lost witness block made a damaged table file unrepairable](bug-lost-witness-block-prevents-table-repair.md)
 - [Beside an open import, a low disk kept log that it did not need](bug-low-disk-keeps-log.md)
@@ -112,6 +114,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A pause of the node disconnected a steady upload](bug-node-pause-disconnects-upload.md)
 - [An old copy of the primary halted, and could block an election](bug-old-copy-of-primary-halts.md)
 - [An old disk elected itself when one answer was late](bug-old-disk-elected-after-late-answer.md)
+- [An old disk ignored the followers that its lost seed source had named](bug-old-disk-ignores-followers-of-seed-source.md)
 - [A former primary waits on a disk that knows no current address](bug-old-disk-knows-no-current-address.md)
 - [A disk that had proved to be old accepted an emptied follower](bug-old-primary-accepts-emptied-follower.md)
 - [One node's `CORRUPT` or `TRUNCATED` failed reads, feeds and `tail`](bug-one-node-fails-reads.md)
@@ -122,6 +125,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [Panics on input from outside](bug-panics-on-outside-input.md)
 - [The admin password file was read twice](bug-password-file-read-twice.md)
 - [Commits that waited for a quorum exceeded the memory limit](bug-pending-commits-exceed-memory-limit.md)
+- [The only follower was replaced without `--lost` while a third voter was pending](bug-pending-voter-allows-replacement.md)
 - [A piped import was aborted while its comparison waited for memory](bug-piped-import-times-out-in-comparison.md)
 - [A pipelined `READ MINLSN` or `FEED.READ` got no reply allowance](bug-pipelined-read-gets-no-allowance.md)
 - [A rolled-back primary was a member of its own follower set](bug-primary-is-its-own-follower.md)
@@ -163,6 +167,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [After `repair --reseed`, the first primary never seeded itself](bug-reseeded-first-primary-has-no-upstream.md)
 - [A caller's own commit id applies twice after its retention](bug-resend-after-retention.md)
 - [Requests that a low disk allows used up the space that a start needs](bug-resolves-use-up-released-reserve.md)
+- [After a restart, the lease waits for a voter that was declared lost](bug-restart-forgets-lost-voter.md)
 - [A restart can jump past LSN 2^53](bug-restart-jumps-past-lsn-limit.md)
 - [After a restart, a disk with enough space counted as full](bug-restart-overestimates-unflushed-log.md)
 - [A restarted leaf waited for an absent voter](bug-restarted-leaf-waits-for-voter.md)
