@@ -1,19 +1,18 @@
 //! The machines and clients of one run, and the scheduler that interleaves their steps.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use waybill_engine::{Database, LoggedMembership, NodeId, compute_digest};
+use waybill_engine::{Database, LoggedMembership, compute_digest};
 use waybill_replication::State;
 
 use crate::node::Machine;
 use crate::reads::check_whole_view;
 use crate::violation::{ensure, violation};
 use crate::voter_history::VoterHistory;
-use crate::waits::Waits;
+use crate::waits::{Declarations, Waits};
 use crate::workload::{Client, Importer};
 use crate::world::World;
 use crate::{
@@ -32,8 +31,7 @@ pub struct Cluster {
     pub(crate) world: World,
     pub(crate) machines: Vec<Machine>,
     pub(crate) voter_history: VoterHistory,
-    /// The nodes for which the operator has run `member remove --lost`.
-    pub(crate) declared_ids: BTreeSet<NodeId>,
+    pub(crate) declarations: Declarations,
     clients: Vec<Client>,
     importers: Vec<Importer>,
     /// Whether clients create new requests. They always complete their earlier ones.
@@ -54,7 +52,7 @@ impl Cluster {
                 .collect(),
             is_under_load: true,
             voter_history: VoterHistory::default(),
-            declared_ids: BTreeSet::new(),
+            declarations: Declarations::default(),
             world,
         }
     }

@@ -81,6 +81,8 @@ pub(crate) struct Machine {
     /// Whether the disk was full during this process. A job can report its error much later.
     has_seen_full_disk: bool,
     running: Option<(Process, Observer)>,
+    /// When the last process has started.
+    process_start_time: Duration,
     /// The index of the I/O step at which the machine crashes.
     crash_point: Option<(u64, CrashKind)>,
     /// Whether `waybill init` has yet to succeed on this machine.
@@ -109,6 +111,7 @@ impl Machine {
             exit_time: None,
             has_seen_full_disk: false,
             running: None,
+            process_start_time: Duration::ZERO,
             crash_point: None,
             needs_initialization: false,
         }
@@ -116,6 +119,11 @@ impl Machine {
 
     pub fn get_node(&self) -> Option<&Arc<NodeState>> {
         self.running.as_ref().map(|(process, _)| &process.node)
+    }
+
+    /// Returns when the running process has started.
+    pub fn get_process_start_time(&self) -> Option<Duration> {
+        self.running.as_ref().map(|_| self.process_start_time)
     }
 
     pub fn get_database(&self) -> Option<Arc<Database>> {
@@ -299,6 +307,7 @@ impl Machine {
         }
         let process = Process::start(world, self.index, file_system)?;
         self.needs_initialization = false;
+        self.process_start_time = world.get_time();
         self.running = Some((process, Observer::new(world, self.index)));
         Ok(())
     }

@@ -3,13 +3,16 @@
 //! A wait begins once `lost_nodes.rs` finds its precondition and a node advises its step. From then
 //! on, each poll asserts it. No other wait gets a step, so it ends as a violation of `Progress`.
 
+mod declarations;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use waybill_engine::NodeId;
-use waybill_replication::{AdminCommand, NodeStatus, Role};
+use waybill_replication::{NodeStatus, Role};
 use waybill_wal::Lsn;
 
+pub(crate) use self::declarations::Declarations;
 use crate::node::Machine;
 use crate::violation::ensure;
 use crate::{Cluster, Result};
@@ -89,7 +92,7 @@ impl Waits {
         for (&kind, wait) in &self.by_kind {
             // An earlier declaration may still take effect.
             ensure!(
-                !wait.lost_ids.is_disjoint(&cluster.declared_ids)
+                (wait.lost_ids.iter()).any(|id| cluster.declarations.contains_node(id))
                     || wait.is_kept(kind, cluster, &statuses),
                 RequiredWait,
                 "the wait {kind:?} for {:?} has ended without the operator; {}",
@@ -112,7 +115,9 @@ impl Waits {
             let may_precede_timeout = match kind {
                 WaitKind::Candidate => false,
                 // A primary refuses a declaration while it logs another, which the operator repeats.
-                WaitKind::VoterChange => wait.lost_ids.is_subset(&cluster.declared_ids),
+                WaitKind::VoterChange => {
+                    (wait.lost_ids.iter()).all(|id| cluster.declarations.contains_node(id))
+                }
                 _ => true,
             };
             may_precede_timeout && now >= wait.started_at + DECLARATION_DELAY
@@ -129,23 +134,27 @@ impl Waits {
             return false;
         };
         for node_id in lost_ids {
-            cluster.declared_ids.insert(node_id);
-            for index in 0..cluster.machines.len() {
-                cluster.submit_command(index, AdminCommand::RemoveLostNode(node_id.to_string()));
-            }
+            (cluster.declarations).submit_commands(node_id, &cluster.machines, &mut cluster.world);
         }
         true
     }
 
     /// Records that the operator takes the step for the wait `kind`, and returns its lost nodes.
-    /// Returns `None` without such a wait, or if its precondition no longer holds.
+    /// Returns `None` without such a wait, if its precondition no longer holds, or if no
+    /// declaration may be repeated.
     pub fn end_wait(&mut self, cluster: &mut Cluster, kind: WaitKind) -> Option<BTreeSet<NodeId>> {
         let wait = self.by_kind.remove(&kind)?;
-        let lost_ids = &wait.lost_ids & cluster.list_required_waits().get(&kind)?;
+        let mut lost_ids = &wait.lost_ids & cluster.list_required_waits().get(&kind)?;
+        let (declarations, machines) = (&mut cluster.declarations, &cluster.machines);
+        let is_declaration = kind != WaitKind::Candidate;
+        if is_declaration {
+            lost_ids.retain(|&id| !declarations.list_recipients(id, machines).is_empty());
+        }
         if lost_ids.is_empty() {
             return None;
         }
-        let is_repeated = kind != WaitKind::Candidate && lost_ids.is_subset(&cluster.declared_ids);
+        let is_repeated =
+            is_declaration && lost_ids.iter().all(|id| declarations.contains_node(id));
         let name = match is_repeated {
             true => "declarations repeated",
             false => kind.get_event_name(),

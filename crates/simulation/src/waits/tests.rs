@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use waybill_engine::NodeId;
 use waybill_replication::{AdminCommand, Role};
 
 use crate::node::create_disk;
@@ -70,6 +71,30 @@ fn loss_is_declared_only_for_a_voter_that_has_not_acknowledged_a_change() -> Res
         );
         cluster.check_liveness()?;
     }
+    Ok(())
+}
+
+#[test]
+fn committed_declaration_is_repeated_only_after_a_restart_of_its_recipient() -> Result {
+    let mut cluster = create_cluster()?;
+    let lost_id = cluster.machines[LOST].get_status().unwrap().node_id;
+    cluster.crash_node(LOST, CrashKind::Kill)?;
+    cluster.machines[LOST].suspended_until = Duration::MAX;
+    let list_recipients = |cluster: &mut Cluster, node_id| {
+        (cluster.declarations).list_recipients(node_id, &cluster.machines)
+    };
+    let unknown_id = NodeId(1);
+    for (node_id, expected) in [(unknown_id, vec![PRIMARY, LOST, SPARE]), (lost_id, vec![])] {
+        (cluster.declarations).submit_commands(node_id, &cluster.machines, &mut cluster.world);
+        assert_eq!(list_recipients(&mut cluster, node_id), [LOST]);
+        cluster.run_for(Duration::from_secs(2))?;
+        assert_eq!(list_recipients(&mut cluster, node_id), expected);
+    }
+
+    cluster.crash_node(PRIMARY, CrashKind::Kill)?;
+    cluster.run_for(Duration::from_secs(1))?;
+
+    assert!(list_recipients(&mut cluster, lost_id).contains(&PRIMARY));
     Ok(())
 }
 
