@@ -45,7 +45,7 @@ fn is_serving_primary(node: &Node) -> bool {
     info.contains("role:primary") && info.contains("state:serving")
 }
 
-fn wait_for_primary<'a>(nodes: impl IntoIterator<Item = &'a Node> + Clone) -> &'a Node {
+pub fn wait_for_primary<'a>(nodes: impl IntoIterator<Item = &'a Node> + Clone) -> &'a Node {
     let mut primary = None;
     wait_until("a primary serves", || {
         primary = nodes

@@ -72,6 +72,8 @@ fn report_log_damage(primary: &Node, row_count: usize) {
     let path = primary.disk.list_files("wal", ".wal").pop().unwrap();
     if row_count > 0 {
         client.put_rows("earlier/", row_count);
+        // The report itself closes the segment, so only this shows that it was closed before.
+        assert_ne!(primary.disk.list_files("wal", ".wal").last(), Some(&path));
     }
     let contents = std::fs::read(&path).unwrap();
     let key_offset = contents.windows(7).position(|bytes| bytes == b"damaged");
@@ -83,7 +85,6 @@ fn report_log_damage(primary: &Node, row_count: usize) {
 fn commits_survive_reported_damage_in_closed_segment() {
     let mut primary = Node::create_primary("--scrub-interval 50ms");
     report_log_damage(&primary, 1000);
-    assert!(primary.disk.list_files("wal", ".wal").len() > 1);
     let mut client = primary.connect();
 
     client.put_rows("later/", 1000);

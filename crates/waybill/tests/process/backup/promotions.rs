@@ -2,6 +2,7 @@
 
 use rustix::process::Signal;
 
+use crate::failover::wait_for_primary;
 use crate::harness::{
     BackgroundProcess, Node, Proxy, Repository, assert_contains, build_command, run_command,
     wait_until,
@@ -249,13 +250,23 @@ fn lagging_follower_is_no_fork() {
 
 #[test]
 fn deposed_synchronous_primary_is_no_fork() {
-    let (repository, former) = (Repository::create(), Node::create_primary(""));
-    let mut followers = [(); 2].map(|()| Node::create_follower(&former.address));
+    let (repository, first) = (Repository::create(), Node::create_primary(""));
+    let mut nodes = Vec::from([(); 2].map(|()| Node::create_follower(&first.address)));
+    first.connect().put_rows("a/", 1);
+    (nodes.iter()).for_each(|follower| follower.assert_same_data(&first));
+    nodes.push(first);
+    // From here on, a busy machine can cause an election at any time.
     wait_until("commits are synchronous", || {
-        (former.connect().execute("CLUSTER.SYNC 1").parse::<u64>()).is_ok()
+        let mut connection = wait_for_primary(&nodes).connect();
+        connection.execute("CLUSTER.SYNC 1").parse::<u64>().is_ok()
     });
-    former.connect().put_rows("a/", 1);
-    (followers.iter()).for_each(|follower| follower.assert_same_data(&former));
+    wait_until("all nodes know that", || {
+        (nodes.iter()).all(|node| node.connect().get_info("sync_followers") == "1")
+    });
+    let address = wait_for_primary(&nodes).address.clone();
+    let former_index = nodes.iter().position(|node| node.address == address);
+    let former = nodes.remove(former_index.unwrap());
+    let mut followers = nodes;
     former.send_signal(Signal::STOP);
     wait_until("a successor is archived", || {
         (followers.iter()).any(|node| {
