@@ -118,6 +118,10 @@ checks apply as before: the history only grows, and all nodes converge on it.
 | `VoterChange` | Over half of the earlier voting followers were lost before the primary had stored their acknowledgement of a change | The voters stay, and the primary's lag grows | The same, at the progress timeout of 120 s | 1 | Under 0.1 |
 | `Candidate` | With k = 0 and no primary, a node has voted for a lost candidate in a term without frames | No frame commits | `promote --accept-data-loss`, at that timeout | 1 | Under 0.1 |
 
+The operator reads the reply to each declaration. It repeats one only to a node that has answered with an error or has restarted, and to none while the
+process that has committed it runs. The exception is a declared id that runs again from a snapshot: it can be enrolled and lost anew (`old-disks` 1900000369).
+An independent reader (a model) found that an earlier version repeated every 3 s, so a cluster that ignored an accepted declaration could pass.
+
 At that timeout, a run also forces a promotion if no declaration can restore a quorum, or if an asynchronous primary is lost. It first asserts
 that no commit was acknowledged for 60 s, and that synchronous voters advise the step. All forced promotions together
 may occur in 5 of 100 seeds. The limits apply to the seeds of `tests/seeds.rs`.

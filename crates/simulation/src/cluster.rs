@@ -227,6 +227,7 @@ impl Cluster {
         if let Some(machine) = self.machines.get_mut(choice / MACHINE_WEIGHT) {
             machine.run_step(world)?;
             self.voter_history.record_step(machine);
+            self.declarations.record_step(machine);
             return Ok(());
         }
         // A deposed primary accepts writes until it learns of its successor.

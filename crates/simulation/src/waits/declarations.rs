@@ -31,6 +31,17 @@ impl Declarations {
         self.0.contains_key(node_id)
     }
 
+    /// Discards the replies for a declared node that runs again on `machine`, from a snapshot. It can
+    /// become a member again, and its next loss needs a new declaration.
+    pub fn record_step(&mut self, machine: &Machine) {
+        if !self.0.is_empty()
+            && let Some(status) = machine.get_status()
+            && let Some(requests) = self.0.get_mut(&status.node_id)
+        {
+            requests.clear();
+        }
+    }
+
     /// Returns the machines to which the operator may send a declaration of `node_id` now.
     pub fn list_recipients(&mut self, node_id: NodeId, machines: &[Machine]) -> Vec<NodeIndex> {
         let mut recipients = Vec::from_iter(0..machines.len());
