@@ -58,11 +58,15 @@ fn burst_of_large_scans_beside_full_caches_keeps_the_memory_limit() {
         client.execute_for_number(&format!("COMMIT -{}", String::from_iter(puts)));
     }
     client.execute_for_number("DB.CHECKPOINT");
-    for group_index in (0..4500).cycle().take(5 * 4500) {
-        client.execute(&format!("READ{}", join_keys(group_index, "GET", "")));
-        if primary.get_peak_memory_bytes() >= 880 * MIB {
-            break;
-        }
+    let mut fill_caches = || {
+        (0..4500).any(|group_index| {
+            client.execute(&format!("READ{}", join_keys(group_index, "GET", "")));
+            primary.get_peak_memory_bytes() >= 880 * MIB
+        })
+    };
+    // The caches need both reads and time to grow, so the timeout starts only after five passes.
+    if !(0..5).any(|_| fill_caches()) {
+        wait_until("the node uses 880 MiB", fill_caches);
     }
 
     let scans = (0..48).map(|index| format!("READ SCAN t PREFIX large/ LIMIT {}", 1 + index % 8));
@@ -121,6 +125,15 @@ fn scans_after_a_start_on_a_full_disk_keep_the_memory_limit() {
 
 #[test]
 fn queued_reads_beside_large_commits_keep_the_memory_limit() {
+    assert!(
+        (0..10).any(|_| check_queued_reads()),
+        "no queued read has had to release its view"
+    );
+}
+
+/// Asserts the memory limit while reads queue beside large commits. Returns whether one of them
+/// has had to release its view, which depends on the timing.
+fn check_queued_reads() -> bool {
     let primary = Node::create_primary("--memory-limit 512MiB --log-retention 64MiB");
     let mut client = primary.connect();
     let send_read = |request: &str| {
@@ -137,11 +150,11 @@ fn queued_reads_beside_large_commits_keep_the_memory_limit() {
         "READ SNAPSHOT {snapshot_id}{}",
         " SCAN t LIMIT 1".repeat(5000)
     );
-    let _long_readers = [(); 24].map(|()| send_read(&long_read));
+    let long_readers = [(); 24].map(|()| send_read(&long_read));
 
     // Each of these waits with a view of other memtables.
     let value = generate_filler("value", 3_000_000);
-    let _readers = [(); 40].map(|()| {
+    let readers = [(); 40].map(|()| {
         for key in 0..6 {
             client.execute_for_number(&format!("COMMIT - PUT t large/{key} 1 s {value}"));
         }
@@ -150,6 +163,11 @@ fn queued_reads_beside_large_commits_keep_the_memory_limit() {
 
     let peak_mib = primary.get_peak_memory_bytes().div_ceil(MIB);
     assert!(peak_mib <= 512, "peak_mib={peak_mib}");
+    drop(long_readers);
+    (readers.into_iter()).any(|mut reader| {
+        let reply = reader.receive();
+        reply.starts_with("TRYAGAIN") && reply.contains("keeps old rows in memory")
+    })
 }
 
 #[test]
