@@ -121,6 +121,7 @@ checks apply as before: the history only grows, and all nodes converge on it.
 The operator reads the reply to each declaration. It repeats one only to a node that has answered with an error or has restarted, and to none while the
 process that has committed it runs. The exception is a declared id that runs again from a snapshot: it can be enrolled and lost anew (`old-disks` 1900000369).
 An independent reader (a model) found that an earlier version repeated every 3 s, so a cluster that ignored an accepted declaration could pass.
+Repetitions are limited to 10 per 100 seeds; the highest measured rate is 1.
 
 At that timeout, a run also forces a promotion if no declaration can restore a quorum, or if an asynchronous primary is lost. It first asserts
 that no commit was acknowledged for 60 s, and that synchronous voters advise the step. All forced promotions together

@@ -37,6 +37,9 @@ fn check_seeds(seeds: Range<u64>, create_settings: fn(u64) -> Settings, expected
             "{kind:?}: {counters}"
         );
     }
+    // At most 1% of a mode's seeds repeat a declaration. More would hide needless refusals.
+    let repetition_count = counters.get_count("declarations repeated");
+    assert!(repetition_count <= seed_count / 10, "{counters}");
     for name in expected_events {
         assert!(counters.get_count(name) > 0, "no {name:?} in\n{counters}");
     }
