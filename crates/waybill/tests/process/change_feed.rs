@@ -511,24 +511,14 @@ fn tail_prints_what_commits_while_it_waits_for_a_silent_node() {
 fn tail_prints_what_commits_while_its_only_listed_node_is_silent() {
     let primary = Node::create_primary("");
     let follower = Node::create_follower(&primary.address);
-    let listener = TcpListener::bind(generate_listen_address()).unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    let tail = std::thread::spawn(move || run_on_nodes("tail --once", &address));
-
     // The first request reaches a follower only after the commit.
-    let (client, _) = listener.accept().unwrap();
-    drop(listener);
-    primary.connect().execute_for_number("COMMIT - PUT t a 0");
-    follower.assert_same_data(&primary);
-    let server = std::net::TcpStream::connect(&follower.address).unwrap();
-    std::thread::scope(|scope| {
-        scope.spawn(|| std::io::copy(&mut &server, &mut &client));
-        let _ = std::io::copy(&mut &client, &mut &server);
-        let _ = server.shutdown(std::net::Shutdown::Both);
+    wait_until("tail gets its first answer", || {
+        check_delayed_tail(&follower.address, || {
+            let lsn = primary.connect().execute_for_number("COMMIT - PUT t a 0");
+            follower.assert_same_data(&primary);
+            vec![lsn]
+        })
     });
-
-    let output = tail.join().unwrap().expect_status(0);
-    assert!(!output.stdout.is_empty(), "tail has skipped a commit");
 }
 
 /// Holds back the first request of `tail --once` for `address` while `commit` runs. Returns the
