@@ -127,7 +127,7 @@ impl Replacement {
 ///
 /// No system call renames several files. So the first file is replaced while the others are absent,
 /// and a kill or a power loss never leaves a previous file beside a new one.
-pub fn publish_files(destinations: Vec<Destination>) -> Result<()> {
+pub async fn publish_files(destinations: Vec<Destination>) -> Result<()> {
     let files = destinations
         .into_iter()
         .filter_map(|destination| match destination {
@@ -135,8 +135,11 @@ pub fn publish_files(destinations: Vec<Destination>) -> Result<()> {
             Destination::Stream => None,
         });
     let files = Vec::from_iter(files);
-    let directories = files.iter().map(|(_, path)| get_directory(path));
-    let _locks = (files.len() > 1).then(|| lock_directories(directories));
+    let directories = Vec::from_iter(files.iter().map(|(_, path)| get_directory(path)));
+    let _locks = match files.len() {
+        0 | 1 => Vec::new(),
+        _ => lock_directories(&directories).await,
+    };
     let mut replacements = Vec::new();
     let Err(error) = rename_files(files, &mut replacements) else {
         return Ok(());
@@ -262,6 +265,12 @@ mod tests {
     use rustix::fs::inotify;
 
     use super::*;
+
+    fn publish_files(destinations: Vec<Destination>) -> Result<()> {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.enable_time().build().unwrap();
+        runtime.block_on(super::publish_files(destinations))
+    }
 
     unsafe extern "C" {
         fn setfsuid(uid: u32) -> i32;

@@ -107,7 +107,7 @@ pub async fn export_tables(
     // If this fails, the node releases the snapshot after its timeout.
     let _ = snapshot.close().await;
     let (report, destinations) = result?;
-    publish_files(destinations)?;
+    publish_files(destinations).await?;
     Ok(report)
 }
 
