@@ -22,8 +22,6 @@ were kept, where that release keeps all. A node without the file now looks for a
 segments of version 2 or less. The tester's idea, a witness without a quorum LSN, was rejected: a start on the earlier release can raise that LSN.
 Keeping all frames of an earlier release was rejected too, as a cut-off primary's uncommitted frames would then share LSNs with its successor's.
 
-That fix [kept uncommitted frames from long after the repair](bug-finished-legacy-repair-keeps-uncommitted-frames.md), and now ends once the repaired frames are committed.
-
 The cost is that of any supporter on an old disk: if the last frames were uncommitted, a lost successor may have used their LSNs too. The log
 is the same whether they were acknowledged or not, so no choice is right for both histories.
 

@@ -61,7 +61,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A new feed got `TRUNCATED` after a large aborted import](bug-feed-truncated-after-aborted-import.md)
 - [A file applied twice under one run id](bug-file-applies-twice.md)
 - [The check for deleted segments raced with a cut of the log](bug-file-check-races-with-cut.md)
-- [The old files of a finished repair made a forced promotion keep uncommitted frames](bug-finished-legacy-repair-keeps-uncommitted-frames.md)
+- [The old files of a finished repair make a forced promotion keep uncommitted frames](bug-finished-legacy-repair-keeps-uncommitted-frames.md)
 - [A node that had started on a full disk exited at its first frame](bug-first-frame-finds-no-segment.md)
 - [A synchronous primary accepted its first voter without a record](bug-first-voter-is-not-recorded.md)
 - [A follower never connected to a primary that had changed its address](bug-follower-ignores-moved-primary.md)

@@ -51,8 +51,7 @@ impl NodeState {
     /// Returns the position through which a forced promotion keeps this node's frames.
     ///
     /// The `repair` of an earlier release records none. A replaced log without a valid witness shows
-    /// such a repair, and the position is then the end of that release's segments, until the
-    /// repaired frames are known to be committed.
+    /// such a repair, and the position is then the end of that release's segments.
     pub(crate) fn find_repaired_end(&self) -> Result<Option<LogPosition>, StorageError> {
         let (file_system, directory) = (&self.file_system, &self.options.data_directory);
         let legacy_end = self.get_database().and_then(|database| {
@@ -62,29 +61,13 @@ impl NodeState {
         if recorded_end.is_some() || legacy_end.is_none() {
             return Ok(recorded_end);
         }
-        let has_pending_repair = |name: &String| {
+        let has_lost_witness = |name: &String| {
             let log_directory = directory.join(name).join(LOG_DIRECTORY_NAME);
             name.starts_with(DAMAGED_DIRECTORY_PREFIX)
-                && self.is_repair_pending(&log_directory).unwrap_or(true)
+                && !LogSalvager::open(file_system, &log_directory)
+                    .is_ok_and(|salvager| salvager.get_min_durable_position().is_some())
         };
         let names = (file_system.list_directory(directory)).context("list", directory)?;
-        Ok(legacy_end.filter(|_| names.iter().any(has_pending_repair)))
-    }
-
-    /// Returns whether the replaced log in `log_directory` has no valid witness, and the quorum LSN
-    /// has not passed its frames since.
-    ///
-    /// The repair may have fetched further frames. They start in the segment that holds the last
-    /// intact one, whereas the first frame after a start is in a new segment.
-    fn is_repair_pending(&self, log_directory: &Path) -> Result<bool, StorageError> {
-        let mut salvager = LogSalvager::open(&self.file_system, log_directory)?;
-        let has_witness = salvager.get_min_durable_position().is_some();
-        let Some(database) = self.get_database().filter(|_| !has_witness) else {
-            return Ok(false);
-        };
-        let log = database.get_log();
-        let intact_lsn = (salvager.find_last_intact_lsn()?).unwrap_or(log.get_start_position().lsn);
-        let end_lsn = log.find_last_lsn_in_segment(intact_lsn);
-        Ok(end_lsn.is_some_and(|lsn| lsn > database.get_quorum_lsn()))
+        Ok(legacy_end.filter(|_| names.iter().any(has_lost_witness)))
     }
 }

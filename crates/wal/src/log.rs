@@ -256,15 +256,6 @@ impl Log {
         self.legacy_end
     }
 
-    /// Returns the last durable LSN of the segment that holds `lsn`, or of the first segment if `lsn`
-    /// is the start of the log. Returns `None` for an earlier `lsn`.
-    pub fn find_last_lsn_in_segment(&self, lsn: Lsn) -> Option<Lsn> {
-        let state = self.state.lock();
-        let first_segment = state.find_segment(lsn)?;
-        let segment = state.find_segment(lsn.saturating_sub(1));
-        Some(segment.unwrap_or(first_segment).1)
-    }
-
     /// Returns the position of `lsn` if it is the start or a retained durable frame. May read the
     /// disk.
     pub fn find_position(self: &Arc<Self>, lsn: Lsn) -> Result<Option<LogPosition>> {

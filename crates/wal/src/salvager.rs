@@ -76,21 +76,6 @@ impl LogSalvager {
         Ok(positions)
     }
 
-    /// Returns the LSN through which the last segment is intact, unless the log has no segment.
-    pub fn find_last_intact_lsn(&mut self) -> Result<Option<Lsn>> {
-        let start = self.list_start_positions()?.pop();
-        let Some((_, Some(mut last))) = start else {
-            return Ok(start.map(|(lsn, _)| lsn));
-        };
-        loop {
-            let batch = self.read_after(last)?;
-            if batch.is_empty() {
-                return Ok(Some(last.lsn));
-            }
-            last = batch.get_last();
-        }
-    }
-
     /// Treats the witness as lost if it ends before `durable_lsn`, which is known to have been durable.
     pub fn discard_outdated_witness(&mut self, durable_lsn: Lsn) {
         self.witness

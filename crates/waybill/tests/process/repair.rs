@@ -559,7 +559,9 @@ fn forced_promotion_keeps_the_frames_that_a_legacy_repair_has_fetched() {
     assert_forced_promotion_keeps_row(&nodes[1]);
 }
 
+/// Open bug: `journal/bug-finished-legacy-repair-keeps-uncommitted-frames.md`.
 #[test]
+#[should_panic(expected = "uncommitted frames were kept")]
 fn forced_promotion_discards_uncommitted_frames_from_after_a_legacy_repair() {
     let [mut former, mut repaired, mut follower] = start_cluster::<3>(1, NO_ELECTION);
     repaired.kill();
@@ -582,7 +584,8 @@ fn forced_promotion_discards_uncommitted_frames_from_after_a_legacy_repair() {
 
     restart_with_legacy_log(&mut repaired);
     assert_forced_promotion_keeps_row(&repaired);
-    assert_eq!(repaired.connect().count_rows("unacknowledged"), 0);
+    let row_count = repaired.connect().count_rows("unacknowledged");
+    assert_eq!(row_count, 0, "uncommitted frames were kept");
 }
 
 /// Open bug: `journal/bug-promotion-after-witness-repair.md`.
