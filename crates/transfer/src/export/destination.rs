@@ -26,7 +26,11 @@ pub enum Destination {
     /// Standard output, a pipe or a device, which must not be replaced.
     Stream,
     /// Dropping this removes the temporary file.
-    File { temporary: TempPath, path: PathBuf },
+    File {
+        temporary: TempPath,
+        path: PathBuf,
+        file: File,
+    },
 }
 
 pub fn is_stream(path: &Path) -> bool {
@@ -71,21 +75,39 @@ impl Destination {
         if path.as_os_str().as_encoded_bytes().ends_with(b"/") {
             return Err(io::ErrorKind::IsADirectory.into());
         }
-        // A symbolic link to a file that is replaced remains one.
-        let (path, replaced) = match path.metadata() {
-            Ok(metadata) => (path.canonicalize()?, Some(metadata)),
-            Err(_) => (std::path::absolute(path)?, None),
-        };
+        let path = resolve_links(path)?;
         let (file, temporary) = tempfile::Builder::new()
             .prefix(TEMPORARY_PREFIX)
             .permissions(Permissions::from_mode(OWNER_MODE))
             .tempfile_in(get_directory(&path))?
             .into_parts();
-        if let Some(replaced) = replaced {
-            copy_group_access(&path, &replaced, &file)?;
-        }
-        Ok((Self::File { temporary, path }, file))
+        let writer = file.try_clone()?;
+        Ok((
+            Self::File {
+                temporary,
+                path,
+                file,
+            },
+            writer,
+        ))
     }
+}
+
+/// Returns the absolute path of the file to replace, so that a symbolic link remains one. The target
+/// can be absent, as it is during the renames of another export.
+fn resolve_links(path: &Path) -> io::Result<PathBuf> {
+    let mut path = std::path::absolute(path)?;
+    // Any other error is a loop, or a link that the kernel does not let this user follow.
+    if (path.metadata()).is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
+        return Ok(path);
+    }
+    for _ in 0..MAX_LINK_COUNT {
+        match path.read_link() {
+            Ok(target) => path = get_directory(&path).join(target),
+            Err(_) => break,
+        }
+    }
+    Ok(path)
 }
 
 /// The change of one file name.
@@ -131,15 +153,26 @@ pub async fn publish_files(destinations: Vec<Destination>) -> Result<()> {
     let files = destinations
         .into_iter()
         .filter_map(|destination| match destination {
-            Destination::File { temporary, path } => Some((temporary, path)),
+            Destination::File {
+                temporary,
+                path,
+                file,
+            } => Some(((temporary, path), file)),
             Destination::Stream => None,
         });
-    let files = Vec::from_iter(files);
+    let (files, handles): (Vec<_>, Vec<_>) = files.unzip();
     let directories = Vec::from_iter(files.iter().map(|(_, path)| get_directory(path)));
     let _locks = match files.len() {
         0 | 1 => Vec::new(),
         _ => lock_directories(&directories).await,
     };
+    for ((_, path), file) in files.iter().zip(handles) {
+        if let Ok(replaced) = path.metadata() {
+            copy_group_access(path, &replaced, &file)
+                .and_then(|()| file.sync_all())
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+    }
     let mut replacements = Vec::new();
     let Err(error) = rename_files(files, &mut replacements) else {
         return Ok(());
@@ -351,6 +384,22 @@ mod tests {
     fn every_file_exists_throughout_the_renames() {
         let min_file_count = check_intermediate_states(None);
         assert_eq!(min_file_count, 3, "a kill can leave a file absent");
+    }
+
+    #[test]
+    fn export_that_starts_while_the_file_is_absent_keeps_its_link_and_access() {
+        let directory = tempfile::tempdir().unwrap();
+        let [link, target] = ["link", "target"].map(|name| directory.path().join(name));
+        std::os::unix::fs::symlink("target", &link).unwrap();
+        let destination = Destination::open(&link).unwrap().0;
+        fs::write(&target, "previous").unwrap();
+        fs::set_permissions(&target, Permissions::from_mode(0o640)).unwrap();
+
+        publish_files(vec![destination]).unwrap();
+
+        assert!(link.is_symlink());
+        assert_eq!(fs::read_to_string(&target).unwrap(), "");
+        assert_eq!(target.metadata().unwrap().mode() & 0o777, 0o640);
     }
 
     #[test]
