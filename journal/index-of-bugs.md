@@ -31,6 +31,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [Commits were acknowledged behind reported log damage](bug-commits-behind-reported-log-damage.md)
 - [Concurrent exports left files of two snapshots](bug-concurrent-exports-mix-files.md)
 - [A damaged segment hid all later log from the scrub](bug-damaged-segment-hides-later-damage.md)
+- [A voter that cannot checkpoint past log damage blocks commits after another's restart](bug-damaged-voter-blocks-confirmation.md)
 - [Three flipped bits trimmed acknowledged commits](bug-damaged-witness-block-hides-damage.md)
 - [Delayed frames forked a follower after it had confirmed a rolled-back primary](bug-delayed-frames-fork-follower.md)
 - [An abandoned attempt of a schema change undid a later one](bug-delayed-schema-change.md)
@@ -210,6 +211,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [The row of a stalled commit expired young](bug-stalled-commit-expires-young.md)
 - [A primary with a hung disk stayed if it had to write its node file](bug-stalled-primary-stays.md)
 - [One voter with a hung disk blocked every election](bug-stalled-voter-blocks-election.md)
+- [The successor of a pending rise of k commits beside a promoted node](bug-successor-forgets-earlier-voters.md)
 - [A promoted primary waited for a voter that was gone long ago](bug-successor-waits-for-dropped-voter.md)
 - [Superseded operands never counted as garbage](bug-superseded-operands.md)
 - [A switchover during a change of voters gave one term two primaries](bug-switchover-during-voter-change.md)
