@@ -555,7 +555,9 @@ fn check_delayed_tail(address: &str, commit: impl FnOnce() -> Vec<u64>) -> bool 
     };
     let lines = output.expect_status(0).parse_json_lines();
     let lsns = lines.iter().map(|line| line["lsn"].as_u64().unwrap());
-    assert_eq!(Vec::from_iter(lsns), expected, "tail has started elsewhere");
+    let lsns = Vec::from_iter(lsns);
+    assert!(expected.ends_with(&lsns), "{lsns:?}, expected {expected:?}");
+    assert_eq!(lsns, expected, "tail has started elsewhere");
     true
 }
 
@@ -636,6 +638,7 @@ fn tail_fails_if_a_commit_since_its_launch_is_truncated() {
         let Some((output, lsn)) = result else {
             return false;
         };
+        assert!(matches!(output.status, Some(0 | 1)), "{}", output.stderr);
         assert!(
             output.status == Some(1) || output.stdout.contains(&format!("{{\"lsn\":{lsn},")),
             "tail has skipped a truncated import: {}",

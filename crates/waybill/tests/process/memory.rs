@@ -4,7 +4,7 @@ use std::sync::Barrier;
 
 use waybill_faultfs::{Fault, Operation, generate_filler};
 
-use crate::harness::{Node, assert_contains, wait_until};
+use crate::harness::{Connection, Node, assert_contains, wait_until};
 
 const MIB: u64 = 1 << 20;
 
@@ -164,14 +164,24 @@ fn check_queued_reads() -> bool {
     let peak_mib = primary.get_peak_memory_bytes().div_ceil(MIB);
     assert!(peak_mib <= 512, "peak_mib={peak_mib}");
     drop(long_readers);
-    (readers.into_iter()).any(|mut reader| {
-        let reply = reader.receive();
-        reply.starts_with("TRYAGAIN") && reply.contains("keeps old rows in memory")
-    })
+    readers.into_iter().any(has_released_view)
+}
+
+fn has_released_view(mut reader: Connection) -> bool {
+    let reply = reader.receive();
+    reply.starts_with("TRYAGAIN") && reply.contains("keeps old rows in memory")
 }
 
 #[test]
 fn queued_digests_beside_large_commits_keep_the_memory_limit() {
+    assert!(
+        (0..10).any(|_| check_queued_digests()),
+        "no queued digest has had to release its view"
+    );
+}
+
+/// As [`check_queued_reads`], for `DB.DIGEST`.
+fn check_queued_digests() -> bool {
     let primary = Node::create_primary("--memory-limit 512MiB --log-retention 64MiB");
     let mut client = primary.connect();
     let request_digest = || {
@@ -197,8 +207,10 @@ fn queued_digests_beside_large_commits_keep_the_memory_limit() {
 
     let peak_mib = primary.get_peak_memory_bytes().div_ceil(MIB);
     assert!(peak_mib <= 512, "peak_mib={peak_mib}");
-    drop((queue, readers));
+    drop(queue);
+    let has_released_view = readers.into_iter().any(has_released_view);
     wait_until("a digest succeeds", || {
         client.execute("DB.DIGEST").starts_with('[')
     });
+    has_released_view
 }
