@@ -191,6 +191,57 @@ fn successor_commits_only_once_half_of_the_voters_hold_a_rise_of_k() {
     cluster.wait_for_state(1, State::Serving);
 }
 
+/// Logs an enrollment and a rise of k that `ABSENT_VOTER` does not receive, elects a primary with
+/// its vote, and then promotes it in a partition.
+fn assert_successor_waits_for_earlier_voter(has_vote_of_primary: bool) {
+    let mut cluster = create_cluster(1, 0);
+    // It answers calls, but receives no frames.
+    cluster.machines[ABSENT_VOTER].link.is_silent = true;
+    let enrolled = cluster.start_follower(PRIMARY);
+    cluster.wait_until(|cluster| count_voters(cluster) == 3);
+    let command = AdminCommand::SetSyncFollowerCount(1);
+    let _reply = cluster.get_node(PRIMARY).submit_command(command);
+    cluster.wait_until(|cluster| cluster.get_database(enrolled).is_synchronous());
+    cluster.machines[PRIMARY].is_frozen = true;
+    cluster.wait_until(|cluster| cluster.get_status(enrolled).term > 1);
+    if has_vote_of_primary {
+        cluster.machines[ABSENT_VOTER].is_frozen = true;
+        cluster.machines[PRIMARY].is_frozen = false;
+        cluster.wait_until(|cluster| cluster.get_status(PRIMARY).term > 1);
+        cluster.run_for(Duration::from_millis(20));
+        cluster.machines[ABSENT_VOTER].is_frozen = false;
+    }
+    cluster.wait_until(|cluster| cluster.get_status(enrolled).role == Role::Primary);
+    cluster.set_reachable(ABSENT_VOTER, false);
+    (0..2).for_each(|index| cluster.machines[index].is_frozen = false);
+    cluster.run_for(SETTLING_TIME);
+    assert!(!cluster.get_database(ABSENT_VOTER).is_synchronous());
+    (cluster.run_admin_command(ABSENT_VOTER, FORCE_PROMOTE)).unwrap();
+    cluster.run_for(SETTLING_TIME);
+    for index in [PRIMARY, enrolled] {
+        let is_writable = cluster.get_node(index).get_writable().is_ok();
+        assert!(!is_writable, "two primaries accept writes");
+    }
+
+    cluster.set_reachable(ABSENT_VOTER, true);
+    cluster.run_for(SETTLING_TIME);
+    assert_eq!(cluster.wait_for_primary(), ABSENT_VOTER);
+}
+
+/// See `journal/bug-successor-forgets-earlier-voters.md`.
+#[test]
+#[should_panic(expected = "two primaries accept writes")]
+fn successor_of_a_pending_rise_waits_for_the_earlier_voters() {
+    assert_successor_waits_for_earlier_voter(false);
+}
+
+/// See `journal/bug-successor-forgets-earlier-voters.md`.
+#[test]
+#[should_panic(expected = "two primaries accept writes")]
+fn successor_of_a_pending_rise_inherits_the_voter_sets_of_the_old_primary() {
+    assert_successor_waits_for_earlier_voter(true);
+}
+
 #[test]
 fn primary_halts_if_one_of_its_voters_leads_the_same_term() {
     let mut cluster = create_cluster(2, 0);
