@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::{AdminCommand, AdminResult, State};
+use waybill_replication::protocol::Action;
+use waybill_replication::{AdminCommand, AdminResult, Peer, State};
 
 use crate::cluster::{Cluster, PRIMARY};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster};
@@ -597,4 +598,38 @@ fn voter_that_is_emptied_during_a_change_of_voters_enrolls_once_it_is_declared_l
 
     cluster.declare_lost(PRIMARY, FOLLOWER);
     cluster.wait_until(|cluster| is_voter(cluster) && cluster.get_status(PRIMARY).lag.is_zero());
+}
+
+/// The primary announces new followers with a call, which overtakes the sets in a delayed stream.
+#[test]
+#[should_panic(expected = "replaced the later follower set")]
+fn delayed_stream_does_not_replace_a_later_follower_set() {
+    // The stream pauses at many offsets in its first messages, one of which is the earlier set.
+    for tick_count in 0..40 {
+        let mut cluster = create_cluster(1, 0);
+        cluster.machines[FOLLOWER].link.bytes_per_tick = Some(8);
+        cluster.restart_node(FOLLOWER, None);
+        (0..tick_count).for_each(|_| cluster.run_tick());
+        cluster.machines[FOLLOWER].link.bytes_per_tick = Some(0);
+        let new_follower = cluster.add_follower(PRIMARY);
+        let sender = Peer {
+            node_id: cluster.get_status(PRIMARY).node_id,
+            address: PRIMARY.to_string(),
+        };
+        let get_stored_set = |cluster: &mut Cluster| {
+            (cluster.call_node(FOLLOWER, sender.clone(), Action::Describe)).followers
+        };
+        let stored_set = get_stored_set(&mut cluster);
+        assert!(stored_set.contains(cluster.get_status(new_follower).node_id));
+
+        cluster.machines[FOLLOWER].link.bytes_per_tick = Some(8);
+        for _ in 0..100 {
+            cluster.run_tick();
+            let rank = get_stored_set(&mut cluster).get_rank();
+            assert!(
+                rank >= stored_set.get_rank(),
+                "rank {rank:?} replaced the later follower set {stored_set:?}"
+            );
+        }
+    }
 }
