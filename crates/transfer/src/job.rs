@@ -1,9 +1,13 @@
 //! The tables of one import or export, each with its file and the fields of its key.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use waybill_client::TableDefinition;
+
+/// The kernel follows no more symbolic links.
+pub const MAX_LINK_COUNT: usize = 40;
 
 /// The options that say how a row's key appears in a file.
 #[derive(Clone, Debug, clap::Args)]
@@ -54,12 +58,24 @@ fn choose_key_name(table: &TableDefinition) -> String {
 }
 
 /// Returns the same path for all spellings of a file, which need not exist.
-fn resolve_path(path: &Path) -> PathBuf {
+pub fn resolve_path(path: &Path) -> PathBuf {
     let resolve_parent = || {
-        let path = std::path::absolute(path).ok()?;
+        let mut path = std::path::absolute(path).ok()?;
+        // Any other error is a loop, or a link that the kernel does not let this user follow.
+        let is_file_or_absent = match path.metadata() {
+            Ok(metadata) => metadata.is_file(),
+            Err(error) => error.kind() == ErrorKind::NotFound,
+        };
+        if is_file_or_absent {
+            for _ in 0..MAX_LINK_COUNT {
+                let Ok(target) = path.read_link() else { break };
+                path = path.parent()?.join(target);
+            }
+        }
         Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?))
     };
-    let resolved = path.canonicalize().ok().or_else(resolve_parent);
+    let existing = path.metadata().and_then(|_| path.canonicalize());
+    let resolved = existing.ok().or_else(resolve_parent);
     resolved.unwrap_or_else(|| path.to_owned())
 }
 

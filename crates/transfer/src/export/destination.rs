@@ -13,14 +13,13 @@ use tempfile::TempPath;
 
 use super::lock::lock_directories;
 use crate::STANDARD_STREAM;
+use crate::job::{MAX_LINK_COUNT, resolve_path};
 
 const OWNER_MODE: u32 = 0o600;
 const GROUP_MASK: u32 = 0o060;
 const ACL_ATTRIBUTE: &str = "system.posix_acl_access";
 const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
 const TEMPORARY_PREFIX: &str = ".waybill-export-";
-/// The kernel follows no more symbolic links.
-const MAX_LINK_COUNT: usize = 40;
 
 pub enum Destination {
     /// Standard output, a pipe or a device, which must not be replaced.
@@ -29,7 +28,8 @@ pub enum Destination {
     File {
         temporary: TempPath,
         path: PathBuf,
-        file: File,
+        /// Whether `path` had no file to copy the access from, as during another export's renames.
+        was_absent: bool,
     },
 }
 
@@ -75,39 +75,23 @@ impl Destination {
         if path.as_os_str().as_encoded_bytes().ends_with(b"/") {
             return Err(io::ErrorKind::IsADirectory.into());
         }
-        let path = resolve_links(path)?;
+        // A symbolic link to the file remains one.
+        let path = std::path::absolute(resolve_path(path))?;
         let (file, temporary) = tempfile::Builder::new()
             .prefix(TEMPORARY_PREFIX)
             .permissions(Permissions::from_mode(OWNER_MODE))
             .tempfile_in(get_directory(&path))?
             .into_parts();
-        let writer = file.try_clone()?;
+        let was_absent = !copy_access_if_present(&path, &file)?;
         Ok((
             Self::File {
                 temporary,
                 path,
-                file,
+                was_absent,
             },
-            writer,
+            file,
         ))
     }
-}
-
-/// Returns the absolute path of the file to replace, so that a symbolic link remains one. The target
-/// can be absent, as it is during the renames of another export.
-fn resolve_links(path: &Path) -> io::Result<PathBuf> {
-    let mut path = std::path::absolute(path)?;
-    // Any other error is a loop, or a link that the kernel does not let this user follow.
-    if (path.metadata()).is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
-        return Ok(path);
-    }
-    for _ in 0..MAX_LINK_COUNT {
-        match path.read_link() {
-            Ok(target) => path = get_directory(&path).join(target),
-            Err(_) => break,
-        }
-    }
-    Ok(path)
 }
 
 /// The change of one file name.
@@ -156,20 +140,20 @@ pub async fn publish_files(destinations: Vec<Destination>) -> Result<()> {
             Destination::File {
                 temporary,
                 path,
-                file,
-            } => Some(((temporary, path), file)),
+                was_absent,
+            } => Some(((temporary, path), was_absent)),
             Destination::Stream => None,
         });
-    let (files, handles): (Vec<_>, Vec<_>) = files.unzip();
+    let (files, absences): (Vec<_>, Vec<_>) = files.unzip();
     let directories = Vec::from_iter(files.iter().map(|(_, path)| get_directory(path)));
     let _locks = match files.len() {
         0 | 1 => Vec::new(),
         _ => lock_directories(&directories).await,
     };
-    for ((_, path), file) in files.iter().zip(handles) {
-        if let Ok(replaced) = path.metadata() {
-            copy_group_access(path, &replaced, &file)
-                .and_then(|()| file.sync_all())
+    for ((temporary, path), was_absent) in files.iter().zip(absences) {
+        if was_absent && path.exists() {
+            File::open(temporary)
+                .and_then(|file| copy_access_if_present(path, &file).and_then(|_| file.sync_all()))
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }
     }
@@ -254,6 +238,17 @@ fn restore_files(replacements: &mut [Replacement]) -> Result<()> {
 
 fn sync_directory(file_path: &Path) -> io::Result<()> {
     File::open(get_directory(file_path))?.sync_all()
+}
+
+/// Returns whether `path` has a file, whose access `file` has then received.
+fn copy_access_if_present(path: &Path, file: &File) -> io::Result<bool> {
+    let Ok(replaced) = path.metadata() else {
+        return Ok(false);
+    };
+    match copy_group_access(path, &replaced, file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        result => result.map(|()| true),
+    }
 }
 
 /// Keeps the access of a consumer in the replaced file's group or ACL, but gives it to nobody else.
@@ -399,6 +394,23 @@ mod tests {
 
         assert!(link.is_symlink());
         assert_eq!(fs::read_to_string(&target).unwrap(), "");
+        assert_eq!(target.metadata().unwrap().mode() & 0o777, 0o640);
+    }
+
+    #[test]
+    fn export_keeps_the_directory_and_the_access_that_it_found_at_its_start() {
+        let directory = tempfile::tempdir().unwrap();
+        let [link, target] = ["link", "a"].map(|name| directory.path().join(name));
+        std::os::unix::fs::symlink(".", &link).unwrap();
+        fs::write(&target, "previous").unwrap();
+        fs::set_permissions(&target, Permissions::from_mode(0o640)).unwrap();
+        let destination = Destination::open(&link.join("a")).unwrap().0;
+        for path in [&link, &target] {
+            fs::remove_file(path).unwrap();
+        }
+
+        publish_files(vec![destination]).unwrap();
+
         assert_eq!(target.metadata().unwrap().mode() & 0o777, 0o640);
     }
 

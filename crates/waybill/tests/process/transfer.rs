@@ -529,7 +529,8 @@ async fn export_refuses_two_spellings_of_one_file() {
     let fixture = Fixture::start().await;
     fixture.cluster.create_table("u").await;
     std::os::unix::fs::symlink(".", fixture.get_path("link")).unwrap();
-    for spelling in ["./rows.csv", "link/rows.csv"] {
+    std::os::unix::fs::symlink("rows.csv", fixture.get_path("dangling.csv")).unwrap();
+    for spelling in ["./rows.csv", "link/rows.csv", "dangling.csv"] {
         let output = fixture.run(&format!("export t rows.csv u {spelling}"));
         assert_contains(&output.expect_status(1).stderr, "is listed twice");
     }
