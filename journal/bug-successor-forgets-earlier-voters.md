@@ -3,4 +3,6 @@
 - **Found by:** an independent tester (a model), from a developer's lead. `154fe1c` has it too.
 - **Symptom:** with k = 0 and the voters P and B, B stops receiving frames but still answers calls. Within 750 ms, A enrolls and k rises to 1. P pauses, and A is elected with B's vote. B is then cut off and promoted with `--accept-data-loss`. A goes on acknowledging commits, which are lost, and passes `MAXLAG`.
 - **Cause:** the successor has no stored voter sets, so P alone is half of its followers. The rise then counts as held, although B knows only k = 0.
-- **Status:** open. `successor_of_a_pending_rise_*` are its expected failures. The tester suggests that the successor stores the earlier voters, or the voter sets of the old primary's vote.
+- **Fix:** as the tester suggested, a winner that does not know the rise to be committed stores voter sets, and commits once half of each hold its epoch frame. If the old primary has voted, these are its sets, in which the winner counts. Otherwise the set is the other followers: with the winner, half of them intersect a majority of any membership that differs by one voter.
+- **Test:** `successor_of_a_pending_rise_waits_for_the_earlier_voters` and `successor_of_a_pending_rise_inherits_the_voter_sets_of_the_old_primary`. Both failed before the fix. The tester's script passed 3 of 3, and so did 1,500 new seeds each of `transitions` and `old-disks`, and 300 of `failover`.
+- **Cost:** if a voter fails between its vote and the epoch frame of such a successor, commits can wait until it returns or is declared lost. `progress` names it.

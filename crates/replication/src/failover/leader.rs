@@ -155,10 +155,9 @@ impl Leader {
                 return None;
             }
             let record = self.node.get_record();
-            // A rise of k keeps the voter sets until half of each hold it. A successor has none, and
-            // knows only that the rise is the oldest membership until it commits.
-            let is_committed = (self.database.get_memberships().first())
-                .is_some_and(|logged| logged.lsn <= self.database.get_quorum_lsn());
+            // A rise of k keeps the voter sets until half of each hold it. A successor may have
+            // none, and knows only that the rise is the oldest membership until it commits.
+            let is_committed = is_oldest_membership_committed(&self.database);
             let is_successor = get_log_rank(&self.database).term < epoch.term;
             let was_synchronous = self.database.is_synchronous()
                 && record.get_voter_sets().is_empty()
@@ -717,6 +716,12 @@ impl Leader {
             let _ = pending.reply.send(result);
         }
     }
+}
+
+/// Returns false while a rise of k from 0, which retires all earlier memberships, may be pending.
+pub(super) fn is_oldest_membership_committed(database: &Database) -> bool {
+    (database.get_memberships().first())
+        .is_some_and(|logged| logged.lsn <= database.get_quorum_lsn())
 }
 
 fn log_membership(tracker: &QuorumTracker, membership: &Membership) -> Lsn {

@@ -228,16 +228,12 @@ fn assert_successor_waits_for_earlier_voter(has_vote_of_primary: bool) {
     assert_eq!(cluster.wait_for_primary(), ABSENT_VOTER);
 }
 
-/// See `journal/bug-successor-forgets-earlier-voters.md`.
 #[test]
-#[should_panic(expected = "two primaries accept writes")]
 fn successor_of_a_pending_rise_waits_for_the_earlier_voters() {
     assert_successor_waits_for_earlier_voter(false);
 }
 
-/// See `journal/bug-successor-forgets-earlier-voters.md`.
 #[test]
-#[should_panic(expected = "two primaries accept writes")]
 fn successor_of_a_pending_rise_inherits_the_voter_sets_of_the_old_primary() {
     assert_successor_waits_for_earlier_voter(true);
 }
@@ -424,7 +420,7 @@ fn lease_without_voting_followers_waits_only_until_the_others_return_or_are_lost
 
 /// See `journal/bug-restart-forgets-lost-voter.md`.
 #[test]
-#[should_panic(expected = "the previous change of voters is pending")]
+#[should_panic(expected = "the restarted primary refuses the second loss")]
 fn restarted_primary_remembers_a_lost_voter() {
     let mut cluster = create_cluster(3, 0);
     (1..3).for_each(|index| cluster.crash_node(index));
@@ -433,6 +429,11 @@ fn restarted_primary_remembers_a_lost_voter() {
     cluster.restart_node(PRIMARY, None);
     cluster.wait_for_state(PRIMARY, State::Serving);
     cluster.run_for(SETTLING_TIME);
-    cluster.declare_lost(PRIMARY, 2);
+    let result = cluster.run_admin_command(PRIMARY, AdminCommand::RemoveLostNode("2".to_owned()));
+    assert!(
+        !matches!(&result, Err(AdminError::Refused(reason)) if reason.contains("previous change of voters is pending")),
+        "the restarted primary refuses the second loss: {result:?}"
+    );
+    result.unwrap();
     cluster.wait_until(|cluster| get_primary_lag(cluster).is_zero());
 }

@@ -73,6 +73,8 @@ enum Stage {
     Won {
         epoch: EpochStart,
         supporter_ids: Vec<NodeId>,
+        /// The sets of which half must hold the epoch frame, if a rise of k may be pending.
+        voter_sets: Vec<Vec<Peer>>,
         start_time: Duration,
         /// Whether an unknown primary may have acknowledged other commits with their LSNs.
         discards_uncommitted_frames: bool,
@@ -338,16 +340,18 @@ impl Campaign {
             Stage::Won {
                 epoch,
                 supporter_ids,
+                voter_sets,
                 start_time,
                 discards_uncommitted_frames,
                 repaired_ends,
             } if now >= *start_time => {
                 let (epoch, supporter_ids, mut fork) = (epoch.clone(), supporter_ids.clone(), None);
+                let voter_sets = voter_sets.clone();
                 if *discards_uncommitted_frames {
                     fork = (self.node.save_uncommitted_frames(&database, repaired_ends))
                         .map_err(|error| AttemptError::Final(error.to_string()))?;
                 }
-                self.store_primary_role(&epoch, &supporter_ids)?;
+                self.store_primary_role(&epoch, &supporter_ids, voter_sets)?;
                 if let Some(fork) = fork {
                     (database.discard_frames(fork))
                         .map_err(|error| AttemptError::Final(error.to_string()))?;
@@ -368,6 +372,7 @@ impl Campaign {
         &self,
         epoch: &EpochStart,
         supporter_ids: &[NodeId],
+        voter_sets: Vec<Vec<Peer>>,
     ) -> Result<(), AttemptError> {
         let voters = epoch
             .membership
@@ -383,6 +388,8 @@ impl Campaign {
                 let primary_ids = [previous.primary_id, record.node_id];
                 let earlier = (voters.clone()).filter(|peer| !primary_ids.contains(&peer.node_id));
                 record.set_voter_sets(vec![earlier.cloned().collect()]);
+            } else if !voter_sets.is_empty() {
+                record.set_voter_sets(voter_sets);
             }
             record.role = Role::Primary;
             record.follows_primary = true;

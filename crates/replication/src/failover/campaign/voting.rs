@@ -9,6 +9,7 @@ use rand::Rng;
 use waybill_engine::{Database, EpochStart};
 
 use super::{AttemptError, Campaign, Plan, Stage, report_competing_candidate};
+use crate::failover::leader::is_oldest_membership_committed;
 use crate::failover::proof::Proof;
 use crate::failover::quorum::Support;
 use crate::failover::{Survey, get_log_rank};
@@ -150,6 +151,13 @@ impl Campaign {
             // It enrolls again if it returns. Until then, no commit or lease of its successor needs it.
             _ => (membership.voters).retain(|peer| Some(peer.node_id) != deposed_id),
         }
+        let voter_sets = match plan.proof {
+            Proof::Unanimous(_) => Vec::new(),
+            _ if !database.is_synchronous() || is_oldest_membership_committed(database) => {
+                Vec::new()
+            }
+            _ => support.list_inherited_voter_sets(membership.primary_id, &plan.lost_ids),
+        };
         let leases = supporters.iter().map(|state| state.remaining_lease);
         Stage::Won {
             epoch: EpochStart {
@@ -159,6 +167,7 @@ impl Campaign {
                 membership: Some(membership),
             },
             supporter_ids: (supporters.iter().map(|state| state.peer.node_id)).collect(),
+            voter_sets,
             start_time: now + deposed_id.and(leases.max()).unwrap_or_default(),
             discards_uncommitted_frames,
             repaired_ends: (supporters.iter().filter_map(|state| state.repaired_end)).collect(),

@@ -267,14 +267,49 @@ impl Support<'_> {
             let supporting = voters.iter().filter(|peer| self.includes(peer.node_id));
             2 * supporting.count() < voters.len()
         };
-        let mut voters: Vec<&Peer> = (self.supporters.iter())
-            .filter(|state| state.log.is_some_and(|log| log.term == self.log_term))
-            .flat_map(|state| state.voter_sets.iter().filter(lacks_half).flatten())
+        let mut voters: Vec<&Peer> = (self.list_reported_voter_sets().filter(lacks_half).flatten())
             .filter(|peer| !self.includes_or_has_lost(peer.node_id))
             .collect();
         voters.sort_by_key(|peer| peer.node_id);
         voters.dedup_by_key(|peer| peer.node_id);
         voters
+    }
+
+    /// Returns the sets of which half must hold a pending rise of k besides `winner_id`, so that no
+    /// earlier voters can promote a node. A vote does not show that its voter holds the rise.
+    pub fn list_inherited_voter_sets(
+        &self,
+        winner_id: NodeId,
+        lost_ids: &[NodeId],
+    ) -> Vec<Vec<Peer>> {
+        let Some(LoggedMembership { membership, .. }) = self.memberships.last() else {
+            return Vec::new();
+        };
+        if !self.includes(membership.primary_id) {
+            // With the winner, half of these are a majority of the followers, which intersects
+            // that of any membership which differs by one voter.
+            let mut voters = membership.voters.clone();
+            voters.retain(|peer| ![membership.primary_id, winner_id].contains(&peer.node_id));
+            return vec![voters];
+        }
+        let mut sets: Vec<Vec<Peer>> = self.list_reported_voter_sets().cloned().collect();
+        for voters in &mut sets {
+            voters.retain(|peer| self.includes(peer.node_id) || !lost_ids.contains(&peer.node_id));
+            if let Some(index) = voters.iter().position(|peer| peer.node_id == winner_id) {
+                // The winner counts towards half of the set, so an even set shrinks by two.
+                voters.remove(index);
+                voters.sort_by_key(|peer| !self.includes(peer.node_id));
+                voters.truncate(voters.len() / 2 * 2);
+            }
+        }
+        sets
+    }
+
+    /// Returns the voter sets of the primary of `log_term`, if it is a supporter.
+    fn list_reported_voter_sets(&self) -> impl Iterator<Item = &Vec<Peer>> {
+        (self.supporters.iter())
+            .filter(|state| state.log.is_some_and(|log| log.term == self.log_term))
+            .flat_map(|state| &state.voter_sets)
     }
 
     fn is_majority_of_followers(&self, membership: &Membership) -> bool {
