@@ -5,4 +5,4 @@
 - **Cause:** any `damaged-N/` without a valid witness makes all segments of the earlier release count as committed, however old the repair is. That release does not record where its repair ended.
 - **Failed attempt:** ignoring the directory once the quorum LSN had reached the end of the segment with its last intact frame. Another independent tester (a model) then lost all 150 acknowledged rows after a repair that had fetched frames into several segments. That is worse, so the attempt was undone.
 - **Not tried:** treating the repair as finished once the quorum LSN is above the checkpoint's LSN.
-- **Tests:** the expected failure `repair::forced_promotion_discards_uncommitted_frames_from_after_a_legacy_repair`, and `repair::forced_promotion_keeps_the_frames_that_a_legacy_repair_has_fetched` for the other direction.
+- **Tests:** the expected failure `repair::forced_promotion_discards_uncommitted_frames_from_after_a_legacy_repair`, and `repair::forced_promotion_keeps_the_frames_that_a_legacy_repair_has_fetched*` for the other direction.

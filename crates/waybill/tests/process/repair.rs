@@ -546,7 +546,26 @@ fn forced_promotion_keeps_the_frames_of_a_log_that_an_earlier_release_repaired()
 
 #[test]
 fn forced_promotion_keeps_the_frames_that_a_legacy_repair_has_fetched() {
+    check_fetching_legacy_repair(0);
+}
+
+#[test]
+fn forced_promotion_keeps_the_frames_that_a_legacy_repair_has_fetched_into_several_segments() {
+    check_fetching_legacy_repair(10);
+}
+
+/// The checkpoint is taken while an import of `part_count` parts is open, so the repair fetches them too.
+fn check_fetching_legacy_repair(part_count: usize) {
     let mut nodes = start_cluster::<3>(1, NO_ELECTION);
+    let mut importer = nodes[0].connect();
+    if part_count > 0 {
+        let import_id = importer.execute_for_number("IMPORT.BEGIN");
+        for part_index in 0..part_count {
+            importer.add_import_part(import_id, part_index, 300);
+        }
+        importer.put_rows("b/", 1);
+        nodes[1].assert_same_data(&nodes[0]);
+    }
     nodes[1].connect().execute_for_number("DB.CHECKPOINT");
     nodes[0].connect().put_rows("a/", 1);
     nodes[1].assert_same_data(&nodes[0]);
