@@ -1,11 +1,12 @@
 //! Damage that recovery does not read: the scrub, reads and streams must report it.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use waybill_faultfs::generate_filler;
 
+use crate::failover::{NO_ELECTION, start_cluster};
 use crate::harness::{
     Disk, Node, Proxy, assert_contains, build_command, check_repeatedly, flip_bit, run_command,
     wait_until,
@@ -152,6 +153,45 @@ fn stopping_follower_receives_the_end_of_an_import_that_pins_damaged_log() {
     assert_eq!(follower.wait_for_exit(), Some(0));
     follower.start();
     follower.assert_same_data(&primary);
+}
+
+/// Open bug: `journal/bug-damaged-voter-blocks-confirmation.md`.
+#[test]
+#[should_panic(expected = "two intact voters commit nothing")]
+fn voter_that_cannot_checkpoint_past_log_damage_blocks_no_commit_after_another_restarts() {
+    let arguments = format!("{NO_ELECTION} --scrub-interval 50ms");
+    let [primary, damaged, mut intact] = start_cluster::<3>(1, &arguments);
+    let mut client = primary.connect();
+    let directory = damaged.disk.get_data_directory();
+    std::fs::rename(directory.join("store"), directory.join("moved")).unwrap();
+    let path = damaged.disk.list_files("wal", ".wal").pop().unwrap();
+    flip_bit(&path, 4096 + 10);
+    damaged.wait_for_log_line("a restart would halt at this segment");
+    wait_until("the damaged voter has stopped appending", || {
+        let lsn = client.put_rows("a", 1);
+        let get_durable_lsn = || damaged.connect().get_info_number("durable_lsn");
+        let is_failing = (damaged.connect().execute("INFO")).contains("background work is failing");
+        is_failing && get_durable_lsn() + 100 < lsn
+    });
+
+    let lsn = client.get_info_number("durable_lsn");
+    intact.kill();
+    intact.spawn();
+    wait_until("the restarted process is in the log", || {
+        client.get_info_number("durable_lsn") > lsn
+    });
+    let mut writer = primary.connect();
+    writer.send(&["COMMIT - PUT t later 1 s x"]);
+
+    let deadline = Instant::now() + Duration::from_secs(10);
+    wait_until("the commit is answered", || {
+        assert!(
+            Instant::now() < deadline,
+            "two intact voters commit nothing"
+        );
+        writer.has_reply()
+    });
+    assert!(writer.receive().parse::<u64>().is_ok());
 }
 
 #[test]
