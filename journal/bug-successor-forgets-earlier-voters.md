@@ -5,4 +5,5 @@
 - **Cause:** the successor has no stored voter sets, so P alone is half of its followers. The rise then counts as held, although B knows only k = 0.
 - **Fix:** as the tester suggested, a winner that does not know the rise to be committed stores voter sets, and commits once half of each hold its epoch frame. If the old primary has voted, these are its sets, in which the winner counts. Otherwise the set is the other followers: with the winner, half of them intersect a majority of any membership that differs by one voter.
 - **Test:** `successor_of_a_pending_rise_waits_for_the_earlier_voters` and `successor_of_a_pending_rise_inherits_the_voter_sets_of_the_old_primary`. Both failed before the fix. The tester's script passed 3 of 3, and so did 1,500 new seeds each of `transitions` and `old-disks`, and 300 of `failover`.
+- **Wrong guess:** the first fix also counted a winner that is no voter. It now needs a majority of the followers (`successor_without_a_vote_waits_until_most_followers_hold_a_pending_rise`, which failed before).
 - **Cost:** if a voter fails between its vote and the epoch frame of such a successor, commits can wait until it returns or is declared lost. `progress` names it.

@@ -191,10 +191,8 @@ fn successor_commits_only_once_half_of_the_voters_hold_a_rise_of_k() {
     cluster.wait_for_state(1, State::Serving);
 }
 
-/// Logs an enrollment and a rise of k that `ABSENT_VOTER` does not receive, elects a primary with
-/// its vote, and then promotes it in a partition.
-fn assert_successor_waits_for_earlier_voter(has_vote_of_primary: bool) {
-    let mut cluster = create_cluster(1, 0);
+/// Logs an enrollment and a rise of k that `ABSENT_VOTER` does not receive. Returns the new voter.
+fn log_enrollment_and_rise(cluster: &mut Cluster) -> usize {
     // It answers calls, but receives no frames.
     cluster.machines[ABSENT_VOTER].link.is_silent = true;
     let enrolled = cluster.start_follower(PRIMARY);
@@ -202,6 +200,30 @@ fn assert_successor_waits_for_earlier_voter(has_vote_of_primary: bool) {
     let command = AdminCommand::SetSyncFollowerCount(1);
     let _reply = cluster.get_node(PRIMARY).submit_command(command);
     cluster.wait_until(|cluster| cluster.get_database(enrolled).is_synchronous());
+    enrolled
+}
+
+/// Promotes `ABSENT_VOTER` in a partition from the nodes at `other_indexes`.
+fn assert_only_earlier_voter_becomes_writable(cluster: &mut Cluster, other_indexes: &[usize]) {
+    cluster.set_reachable(ABSENT_VOTER, false);
+    cluster.machines[PRIMARY].is_frozen = false;
+    cluster.run_for(SETTLING_TIME);
+    assert!(!cluster.get_database(ABSENT_VOTER).is_synchronous());
+    (cluster.run_admin_command(ABSENT_VOTER, FORCE_PROMOTE)).unwrap();
+    cluster.run_for(SETTLING_TIME);
+    for &index in other_indexes {
+        let is_writable = cluster.get_node(index).get_writable().is_ok();
+        assert!(!is_writable, "two primaries accept writes");
+    }
+
+    cluster.set_reachable(ABSENT_VOTER, true);
+    cluster.run_for(SETTLING_TIME);
+    assert_eq!(cluster.wait_for_primary(), ABSENT_VOTER);
+}
+
+fn assert_successor_waits_for_earlier_voter(has_vote_of_primary: bool) {
+    let mut cluster = create_cluster(1, 0);
+    let enrolled = log_enrollment_and_rise(&mut cluster);
     cluster.machines[PRIMARY].is_frozen = true;
     cluster.wait_until(|cluster| cluster.get_status(enrolled).term > 1);
     if has_vote_of_primary {
@@ -212,20 +234,7 @@ fn assert_successor_waits_for_earlier_voter(has_vote_of_primary: bool) {
         cluster.machines[ABSENT_VOTER].is_frozen = false;
     }
     cluster.wait_until(|cluster| cluster.get_status(enrolled).role == Role::Primary);
-    cluster.set_reachable(ABSENT_VOTER, false);
-    (0..2).for_each(|index| cluster.machines[index].is_frozen = false);
-    cluster.run_for(SETTLING_TIME);
-    assert!(!cluster.get_database(ABSENT_VOTER).is_synchronous());
-    (cluster.run_admin_command(ABSENT_VOTER, FORCE_PROMOTE)).unwrap();
-    cluster.run_for(SETTLING_TIME);
-    for index in [PRIMARY, enrolled] {
-        let is_writable = cluster.get_node(index).get_writable().is_ok();
-        assert!(!is_writable, "two primaries accept writes");
-    }
-
-    cluster.set_reachable(ABSENT_VOTER, true);
-    cluster.run_for(SETTLING_TIME);
-    assert_eq!(cluster.wait_for_primary(), ABSENT_VOTER);
+    assert_only_earlier_voter_becomes_writable(&mut cluster, &[PRIMARY, enrolled]);
 }
 
 #[test]
@@ -236,6 +245,32 @@ fn successor_of_a_pending_rise_waits_for_the_earlier_voters() {
 #[test]
 fn successor_of_a_pending_rise_inherits_the_voter_sets_of_the_old_primary() {
     assert_successor_waits_for_earlier_voter(true);
+}
+
+#[test]
+fn successor_without_a_vote_waits_until_most_followers_hold_a_pending_rise() {
+    let mut cluster = create_cluster(1, 0);
+    let spare = cluster.start_follower(PRIMARY);
+    cluster.machines[spare].options.declines_vote = true;
+    cluster.restart_node(spare, None);
+    cluster.wait_for_convergence(spare);
+    cluster.run_for(SETTLING_TIME);
+    let enrolled = log_enrollment_and_rise(&mut cluster);
+    // No follower enrolls while the rise is pending.
+    cluster.machines[spare].options.declines_vote = false;
+    cluster.restart_node(spare, None);
+    cluster.run_for(Duration::from_millis(100));
+    assert_eq!(count_voters(&cluster), 3);
+    cluster.machines[PRIMARY].is_frozen = true;
+    cluster.machines[PRIMARY].is_listening = false;
+    let mut reply = cluster.get_node(spare).submit_command(PROMOTE);
+    cluster.wait_until(|cluster| {
+        let result = reply.try_recv();
+        assert!(result.is_err(), "{result:?}");
+        cluster.get_status(spare).role == Role::Primary
+    });
+    cluster.machines[PRIMARY].is_listening = true;
+    assert_only_earlier_voter_becomes_writable(&mut cluster, &[PRIMARY, spare, enrolled]);
 }
 
 #[test]

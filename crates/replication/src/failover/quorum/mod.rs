@@ -290,7 +290,14 @@ impl Support<'_> {
             // that of any membership which differs by one voter.
             let mut voters = membership.voters.clone();
             voters.retain(|peer| ![membership.primary_id, winner_id].contains(&peer.node_id));
-            return vec![voters];
+            let mut sets = vec![voters.clone()];
+            // A winner without a vote does not count. Half of each subset that omits one voter is
+            // a majority.
+            if membership.find_voter(winner_id).is_none() {
+                let omit_voter = |index| [&voters[..index], &voters[index + 1..]].concat();
+                sets.extend((0..voters.len()).map(omit_voter));
+            }
+            return sets;
         }
         let mut sets: Vec<Vec<Peer>> = self.list_reported_voter_sets().cloned().collect();
         for voters in &mut sets {
