@@ -75,6 +75,8 @@ pub(crate) struct Receiver {
     reported_insufficient_lsn: Option<Lsn>,
     /// See [`Report::followers_version`](crate::protocol::Report::followers_version).
     followers_version: Option<u64>,
+    /// The rank of the follower set in the `Hello`, until the first set arrives.
+    hello_followers_rank: Option<(u64, u64)>,
     /// A quorum LSN of the upstream, and when it arrived.
     catch_up_target: Option<(Lsn, Duration)>,
     caught_up_at: Option<Duration>,
@@ -99,8 +101,10 @@ impl Receiver {
         let mut channel = Channel::for_follower();
         channel.output.push_message(hello);
         let confirmed_process_id = *node.confirmed_process_id.lock();
+        let hello_followers_rank = Some(node.get_record().followers.get_rank());
         Self {
             confirmed_process_id,
+            hello_followers_rank,
             channel,
             address,
             node,
@@ -445,22 +449,29 @@ impl Receiver {
         Ok(())
     }
 
-    /// Stores the set and reports that. A relay's set can be older than the stored one.
+    /// Stores the set and reports that. A relay's set can be older than the stored one, and so can
+    /// one of the primary that a `StoreFollowers` call has overtaken.
     fn handle_followers(
         &mut self,
         now: Duration,
         followers: FollowerSet,
     ) -> Result<(), Interruption> {
         let is_from_primary = matches!(self.upstream, Some((_, Role::Primary)));
-        let version = followers.version;
+        let hello_rank = self.hello_followers_rank.take();
+        let mut reported_version = Some(followers.version);
         self.node.update_record(|record| {
-            if is_from_primary {
+            let stored_rank = record.followers.get_rank();
+            if !is_from_primary {
+                record.followers.adopt_if_later(&followers);
+            } else if followers.get_rank() >= stored_rank || hello_rank == Some(stored_rank) {
+                // The primary read its set after the `Hello`, so it is current even if a rollback
+                // has lowered its rank.
                 record.followers = followers;
             } else {
-                record.followers.adopt_if_later(&followers);
+                reported_version = self.followers_version;
             }
         })?;
-        (self.followers_version, self.next_report_at) = (Some(version), now);
+        (self.followers_version, self.next_report_at) = (reported_version, now);
         Ok(())
     }
 

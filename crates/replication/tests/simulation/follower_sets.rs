@@ -602,7 +602,6 @@ fn voter_that_is_emptied_during_a_change_of_voters_enrolls_once_it_is_declared_l
 
 /// The primary announces new followers with a call, which overtakes the sets in a delayed stream.
 #[test]
-#[should_panic(expected = "replaced the later follower set")]
 fn delayed_stream_does_not_replace_a_later_follower_set() {
     // The stream pauses at many offsets in its first messages, one of which is the earlier set.
     for tick_count in 0..40 {
