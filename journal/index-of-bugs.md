@@ -35,7 +35,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [Three flipped bits trimmed acknowledged commits](bug-damaged-witness-block-hides-damage.md)
 - [Delayed frames forked a follower after it had confirmed a rolled-back primary](bug-delayed-frames-fork-follower.md)
 - [An abandoned attempt of a schema change undid a later one](bug-delayed-schema-change.md)
-- [A delayed stream replaces a later follower set (open)](bug-delayed-stream-replaces-follower-set.md)
+- [A delayed stream replaces a later follower set](bug-delayed-stream-replaces-follower-set.md)
 - [Deleting a spare segment stopped the primary](bug-deleted-spare-stops-node.md)
 - [A deposed synchronous primary kept committing](bug-deposed-synchronous-primary-commits.md)
 - [`DB.DIGEST AT` revealed an unsynced commit](bug-digest-reveals-unsynced-commit.md)
