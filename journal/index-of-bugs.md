@@ -114,6 +114,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A promoted primary became a follower when its directory was moved or repaired](bug-moved-promoted-primary-follows.md)
 - [Export and import deadlocked over named pipes](bug-named-pipes-deadlock.md)
 - [A pause of the node disconnected a steady upload](bug-node-pause-disconnects-upload.md)
+- [A node without a vote that was promoted during an enrollment passes `MAXLAG` beside another primary](bug-non-voter-inherits-enrollment.md)
 - [An old copy of the primary halted, and could block an election](bug-old-copy-of-primary-halts.md)
 - [An old disk elected itself when one answer was late](bug-old-disk-elected-after-late-answer.md)
 - [An old disk ignored the followers that its lost seed source had named](bug-old-disk-ignores-followers-of-seed-source.md)

@@ -472,3 +472,56 @@ fn restarted_primary_remembers_a_lost_voter() {
     result.unwrap();
     cluster.wait_until(|cluster| get_primary_lag(cluster).is_zero());
 }
+
+/// Promotes a node by force during an enrollment that `ABSENT_VOTER` does not receive, and then
+/// promotes `ABSENT_VOTER` in a partition.
+fn assert_successor_of_an_enrollment_has_lag(is_winner_voter: bool) {
+    let mut cluster = create_cluster(1, 0);
+    let spare = cluster.start_follower(PRIMARY);
+    cluster.machines[spare].options.declines_vote = true;
+    cluster.restart_node(spare, None);
+    cluster.wait_for_convergence(spare);
+    cluster.run_for(SETTLING_TIME);
+    // It answers calls, but receives no frames.
+    cluster.machines[ABSENT_VOTER].link.is_silent = true;
+    let enrolled = cluster.start_follower(PRIMARY);
+    cluster.wait_until(|cluster| count_voters(cluster) == 3);
+    cluster.wait_for_convergence(enrolled);
+    cluster.wait_for_convergence(spare);
+
+    let winner = if is_winner_voter { enrolled } else { spare };
+    cluster.machines[PRIMARY].is_frozen = true;
+    cluster.machines[PRIMARY].is_listening = false;
+    let _reply = cluster.get_node(winner).submit_command(FORCE_PROMOTE);
+    cluster.wait_until(|cluster| cluster.get_status(winner).role == Role::Primary);
+    cluster.set_reachable(ABSENT_VOTER, false);
+    cluster.run_for(SETTLING_TIME);
+    (cluster.run_admin_command(ABSENT_VOTER, FORCE_PROMOTE)).unwrap();
+    cluster.run_for(SETTLING_TIME);
+    let [lag, earlier_voter_lag] = [winner, ABSENT_VOTER].map(|index| {
+        assert_eq!(cluster.get_status(index).role, Role::Primary);
+        (cluster.get_node(index)).get_lag(cluster.machines[index].get_time())
+    });
+    assert_eq!(earlier_voter_lag, Duration::ZERO);
+    assert!(
+        lag > SETTLING_TIME,
+        "a deposed primary has a lag of {lag:?}"
+    );
+
+    cluster.machines[PRIMARY].is_frozen = false;
+    (PRIMARY..=ABSENT_VOTER).for_each(|index| cluster.set_reachable(index, true));
+    cluster.run_for(SETTLING_TIME);
+    assert_eq!(cluster.wait_for_primary(), ABSENT_VOTER);
+}
+
+#[test]
+fn successor_of_an_enrollment_waits_for_the_earlier_voters() {
+    assert_successor_of_an_enrollment_has_lag(true);
+}
+
+/// See `journal/bug-non-voter-inherits-enrollment.md`.
+#[test]
+#[should_panic(expected = "a deposed primary has a lag of 0ns")]
+fn successor_without_a_vote_waits_until_most_followers_hold_an_enrollment() {
+    assert_successor_of_an_enrollment_has_lag(false);
+}
