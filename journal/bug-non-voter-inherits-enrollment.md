@@ -3,4 +3,6 @@
 - **Found by:** a developer (a model), from a lead in the review of [the same gap for a rise of k](bug-successor-forgets-earlier-voters.md). Shown in the simulation only.
 - **Symptom:** with k = 0 and the voters P and B, B stops receiving frames but still answers calls, and A enrolls. P fails, and S, which has no vote, is promoted with `--accept-data-loss` and the votes of A and B. B is then cut off and promoted with the same flag. Both S and B pass `MAXLAG`.
 - **Cause:** the lease of S needs half of A and B, and S was no voter, so A alone suffices. B knows only the membership of P and B, in which it is a majority of the followers.
-- **Status:** open. `successor_without_a_vote_waits_until_most_followers_hold_an_enrollment` is its expected failure.
+- **Fix:** a winner without a vote, for which the old primary has not voted, needs a majority of the followers until they hold its epoch frame.
+- **Test:** `successor_without_a_vote_waits_until_most_followers_hold_an_enrollment`, which failed before the fix.
+- **Cost:** if a voter fails between its vote and the epoch frame of such a successor, `MAXLAG` and changes of voters can wait until it returns or is declared lost.

@@ -519,9 +519,7 @@ fn successor_of_an_enrollment_waits_for_the_earlier_voters() {
     assert_successor_of_an_enrollment_has_lag(true);
 }
 
-/// See `journal/bug-non-voter-inherits-enrollment.md`.
 #[test]
-#[should_panic(expected = "a deposed primary has a lag of 0ns")]
 fn successor_without_a_vote_waits_until_most_followers_hold_an_enrollment() {
     assert_successor_of_an_enrollment_has_lag(false);
 }

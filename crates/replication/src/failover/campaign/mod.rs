@@ -73,7 +73,7 @@ enum Stage {
     Won {
         epoch: EpochStart,
         supporter_ids: Vec<NodeId>,
-        /// The sets of which half must hold the epoch frame, if a rise of k may be pending.
+        /// The sets of which half must hold the epoch frame, if a change may be pending.
         voter_sets: Vec<Vec<Peer>>,
         start_time: Duration,
         /// Whether an unknown primary may have acknowledged other commits with their LSNs.
@@ -380,16 +380,16 @@ impl Campaign {
             .flat_map(|membership| &membership.voters);
         let previous = self.node.shared.lock().get_membership();
         let result = self.node.update_record(|record| {
-            // The promotion of a node without a vote is a change of voters.
-            if let Some(previous) = previous
+            if !voter_sets.is_empty() {
+                record.set_voter_sets(voter_sets);
+            } else if let Some(previous) = previous
                 && !previous.is_synchronous()
                 && previous.find_voter(record.node_id).is_none()
             {
+                // The promotion of a node without a vote is a change of voters.
                 let primary_ids = [previous.primary_id, record.node_id];
                 let earlier = (voters.clone()).filter(|peer| !primary_ids.contains(&peer.node_id));
                 record.set_voter_sets(vec![earlier.cloned().collect()]);
-            } else if !voter_sets.is_empty() {
-                record.set_voter_sets(voter_sets);
             }
             record.role = Role::Primary;
             record.follows_primary = true;

@@ -151,11 +151,18 @@ impl Campaign {
             // It enrolls again if it returns. Until then, no commit or lease of its successor needs it.
             _ => (membership.voters).retain(|peer| Some(peer.node_id) != deposed_id),
         }
+        let inherits_voter_sets = match database.is_synchronous() {
+            true => !is_oldest_membership_committed(database),
+            // Without the old primary, nothing shows that its last change has settled. For a winner
+            // with a vote, the lease of the new membership already covers that change.
+            false => support.memberships.last().is_some_and(|last| {
+                !support.includes(last.membership.primary_id)
+                    && last.membership.find_voter(membership.primary_id).is_none()
+            }),
+        };
         let voter_sets = match plan.proof {
             Proof::Unanimous(_) => Vec::new(),
-            _ if !database.is_synchronous() || is_oldest_membership_committed(database) => {
-                Vec::new()
-            }
+            _ if !inherits_voter_sets => Vec::new(),
             _ => support.list_inherited_voter_sets(membership.primary_id, &plan.lost_ids),
         };
         let leases = supporters.iter().map(|state| state.remaining_lease);

@@ -275,8 +275,8 @@ impl Support<'_> {
         voters
     }
 
-    /// Returns the sets of which half must hold a pending rise of k besides `winner_id`, so that no
-    /// earlier voters can promote a node. A vote does not show that its voter holds the rise.
+    /// Returns the sets of which half must hold a pending change besides `winner_id`, so that no
+    /// earlier voters can promote a node. A vote does not show that its voter holds the change.
     pub fn list_inherited_voter_sets(
         &self,
         winner_id: NodeId,
