@@ -475,7 +475,7 @@ fn restarted_primary_remembers_a_lost_voter() {
 
 /// Promotes a node by force during an enrollment that `ABSENT_VOTER` does not receive, and then
 /// promotes `ABSENT_VOTER` in a partition.
-fn assert_successor_of_an_enrollment_has_lag(is_winner_voter: bool) {
+fn assert_successor_of_an_enrollment_has_lag(is_winner_voter: bool, has_vote_of_primary: bool) {
     let mut cluster = create_cluster(1, 0);
     let spare = cluster.start_follower(PRIMARY);
     cluster.machines[spare].options.declines_vote = true;
@@ -493,6 +493,16 @@ fn assert_successor_of_an_enrollment_has_lag(is_winner_voter: bool) {
     cluster.machines[PRIMARY].is_frozen = true;
     cluster.machines[PRIMARY].is_listening = false;
     let _reply = cluster.get_node(winner).submit_command(FORCE_PROMOTE);
+    if has_vote_of_primary {
+        // The first attempt fails, but deposes the primary, which then supports the second one.
+        cluster.wait_until(|cluster| cluster.get_status(winner).term > 1);
+        cluster.set_reachable(ABSENT_VOTER, false);
+        cluster.machines[PRIMARY].is_frozen = false;
+        cluster.machines[PRIMARY].is_listening = true;
+        cluster.wait_until(|cluster| cluster.get_status(PRIMARY).role == Role::Follower);
+        cluster.run_for(Duration::from_millis(100));
+        cluster.machines[ABSENT_VOTER].is_listening = true;
+    }
     cluster.wait_until(|cluster| cluster.get_status(winner).role == Role::Primary);
     cluster.set_reachable(ABSENT_VOTER, false);
     cluster.run_for(SETTLING_TIME);
@@ -516,10 +526,17 @@ fn assert_successor_of_an_enrollment_has_lag(is_winner_voter: bool) {
 
 #[test]
 fn successor_of_an_enrollment_waits_for_the_earlier_voters() {
-    assert_successor_of_an_enrollment_has_lag(true);
+    assert_successor_of_an_enrollment_has_lag(true, false);
 }
 
 #[test]
 fn successor_without_a_vote_waits_until_most_followers_hold_an_enrollment() {
-    assert_successor_of_an_enrollment_has_lag(false);
+    assert_successor_of_an_enrollment_has_lag(false, false);
+}
+
+#[test]
+fn successor_of_an_enrollment_inherits_the_voter_sets_of_the_old_primary() {
+    for is_winner_voter in [true, false] {
+        assert_successor_of_an_enrollment_has_lag(is_winner_voter, true);
+    }
 }

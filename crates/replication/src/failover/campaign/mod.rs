@@ -372,7 +372,7 @@ impl Campaign {
         &self,
         epoch: &EpochStart,
         supporter_ids: &[NodeId],
-        voter_sets: Vec<Vec<Peer>>,
+        mut voter_sets: Vec<Vec<Peer>>,
     ) -> Result<(), AttemptError> {
         let voters = epoch
             .membership
@@ -380,16 +380,17 @@ impl Campaign {
             .flat_map(|membership| &membership.voters);
         let previous = self.node.shared.lock().get_membership();
         let result = self.node.update_record(|record| {
-            if !voter_sets.is_empty() {
-                record.set_voter_sets(voter_sets);
-            } else if let Some(previous) = previous
+            // The promotion of a node without a vote is a change of voters.
+            if let Some(previous) = previous
                 && !previous.is_synchronous()
                 && previous.find_voter(record.node_id).is_none()
             {
-                // The promotion of a node without a vote is a change of voters.
                 let primary_ids = [previous.primary_id, record.node_id];
                 let earlier = (voters.clone()).filter(|peer| !primary_ids.contains(&peer.node_id));
-                record.set_voter_sets(vec![earlier.cloned().collect()]);
+                voter_sets.push(earlier.cloned().collect());
+            }
+            if !voter_sets.is_empty() {
+                record.set_voter_sets(voter_sets);
             }
             record.role = Role::Primary;
             record.follows_primary = true;

@@ -153,12 +153,7 @@ impl Campaign {
         }
         let inherits_voter_sets = match database.is_synchronous() {
             true => !is_oldest_membership_committed(database),
-            // Without the old primary, nothing shows that its last change has settled. For a winner
-            // with a vote, the lease of the new membership already covers that change.
-            false => support.memberships.last().is_some_and(|last| {
-                !support.includes(last.membership.primary_id)
-                    && last.membership.find_voter(membership.primary_id).is_none()
-            }),
+            false => support.may_have_uncovered_change(membership.primary_id),
         };
         let voter_sets = match plan.proof {
             Proof::Unanimous(_) => Vec::new(),

@@ -13,6 +13,7 @@ use std::cmp::Reverse;
 
 use waybill_engine::{LoggedMembership, Membership, NodeId, Peer, ProcessId};
 
+use super::lease::list_voting_followers;
 use crate::protocol::{FollowerSet, MemberState, Process, ReportedRole};
 
 /// How far a process can answer for a voter, from least to most.
@@ -273,6 +274,21 @@ impl Support<'_> {
         voters.sort_by_key(|peer| peer.node_id);
         voters.dedup_by_key(|peer| peer.node_id);
         voters
+    }
+
+    /// Returns whether an asynchronous change of voters may be unsettled, and half of the followers
+    /// of `winner_id` need not intersect a majority of the earlier voters.
+    pub fn may_have_uncovered_change(&self, winner_id: NodeId) -> bool {
+        let Some(LoggedMembership { membership, .. }) = self.memberships.last() else {
+            return false;
+        };
+        if !self.includes(membership.primary_id) {
+            return membership.find_voter(winner_id).is_none();
+        }
+        let followers = list_voting_followers(membership);
+        let follower_ids = || followers.iter().map(|peer| peer.node_id);
+        (self.list_reported_voter_sets())
+            .any(|voters| !voters.iter().map(|peer| peer.node_id).eq(follower_ids()))
     }
 
     /// Returns the sets of which half must hold a pending change besides `winner_id`, so that no
