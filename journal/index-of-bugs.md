@@ -132,6 +132,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A piped import was aborted while its comparison waited for memory](bug-piped-import-times-out-in-comparison.md)
 - [A pipelined `READ MINLSN` or `FEED.READ` got no reply allowance](bug-pipelined-read-gets-no-allowance.md)
 - [A rolled-back primary was a member of its own follower set](bug-primary-is-its-own-follower.md)
+- [A primary that is rolled back to a disk without a database leaves two waiting followers](bug-primary-rolled-back-to-no-database.md)
 - [A burst of HTTPS probes evicted itself](bug-probe-burst-evicts-itself.md)
 - [A continuous backup could leave a healthy node](bug-probe-replaces-healthy-node.md)
 - [A promotion that needs a seed leaves the candidate in `reseeding`](bug-promotion-abandons-seed.md)

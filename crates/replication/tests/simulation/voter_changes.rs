@@ -273,6 +273,29 @@ fn successor_without_a_vote_waits_until_most_followers_hold_a_pending_rise() {
     assert_only_earlier_voter_becomes_writable(&mut cluster, &[PRIMARY, spare, enrolled]);
 }
 
+/// Open bug: `journal/bug-successor-forgets-earlier-voters.md`.
+#[test]
+#[should_panic(expected = "two primaries accept writes")]
+fn second_successor_of_a_pending_rise_waits_for_the_earlier_voters() {
+    let mut cluster = create_cluster(1, 0);
+    let spare = cluster.start_follower(PRIMARY);
+    cluster.machines[spare].options.declines_vote = true;
+    cluster.restart_node(spare, None);
+    cluster.wait_for_convergence(spare);
+    cluster.run_for(SETTLING_TIME);
+    let enrolled = log_enrollment_and_rise(&mut cluster);
+    let _reply = cluster.get_node(spare).submit_command(FORCE_PROMOTE);
+    cluster.wait_until(|cluster| cluster.get_status(spare).role == Role::Primary);
+    cluster.run_for(SETTLING_TIME);
+    cluster.machines[spare].is_frozen = true;
+    cluster.machines[spare].is_listening = false;
+    let is_primary = |cluster: &Cluster, index| cluster.get_status(index).role == Role::Primary;
+    cluster.wait_until(|cluster| is_primary(cluster, PRIMARY) || is_primary(cluster, enrolled));
+    cluster.machines[spare].is_listening = true;
+    cluster.machines[spare].is_frozen = false;
+    assert_only_earlier_voter_becomes_writable(&mut cluster, &[PRIMARY, spare, enrolled]);
+}
+
 #[test]
 fn primary_halts_if_one_of_its_voters_leads_the_same_term() {
     let mut cluster = create_cluster(2, 0);
