@@ -123,8 +123,8 @@ process that has committed it runs. The exception is a declared id that runs aga
 An independent reader (a model) found that an earlier version repeated every 3 s, so a cluster that ignored an accepted declaration could pass.
 Repetitions are limited to 10 per 100 seeds; the highest measured rate is 1.
 
-At that timeout, a run also forces a promotion if no declaration can restore a quorum, or if an asynchronous primary is lost. It first asserts
-that no commit was acknowledged for 60 s, and that synchronous voters advise the step. All forced promotions together
+At that timeout, a run also forces a promotion if no declaration can restore a quorum, or if an asynchronous primary is lost or has no database. It first asserts
+that no commit was acknowledged for 60 s, and that synchronous voters, or the followers of a primary without a database, advise the step. All forced promotions together
 may occur in 5 of 100 seeds. The limits apply to the seeds of `tests/seeds.rs`.
 
 Two seeds of `old-disks` led to the last two rows. Both are historical, and `waits/tests.rs` has their histories.

@@ -237,7 +237,21 @@ impl Cluster {
         // A lossless promotion needs the last primary, and after its restart every voter.
         memberships.any(|membership| {
             let primary = membership.find_voter(membership.primary_id);
-            primary.is_some_and(|peer| nodes.is_lost(peer)) || nodes.lacks_quorum(membership)
+            primary.is_some_and(|peer| nodes.find_node(peer).is_none_or(MemberState::is_empty))
+                || nodes.lacks_quorum(membership)
         })
+    }
+
+    /// Returns whether a node without a database has the address of the last primary.
+    pub(crate) fn has_empty_primary(&self) -> bool {
+        let Some(nodes) = self.describe_members() else {
+            return false;
+        };
+        let database = self.find_newest_database(&nodes);
+        let memberships = database.map_or_else(Arc::default, |it| it.get_memberships());
+        let membership = memberships.last().map(|logged| &logged.membership);
+        (membership.and_then(|it| it.find_voter(it.primary_id)))
+            .and_then(|peer| nodes.find_occupant(&peer.address))
+            .is_some_and(MemberState::is_empty)
     }
 }

@@ -127,14 +127,6 @@ fn old_and_cloned_disks_violate_no_check() {
     check_seeds(0..100, Settings::from_seed_with_old_disks, &expected_events);
 }
 
-/// Open bug: `journal/bug-primary-rolled-back-to-no-database.md`.
-#[test]
-#[should_panic(expected = "the upstream is a follower that is not up to date")]
-fn primary_that_is_rolled_back_to_no_database_leaves_a_way_to_recover() {
-    let result = run_seed(Settings::from_seed_with_old_disks(2_400_000_547));
-    result.unwrap_or_else(|failure| panic!("{failure}"));
-}
-
 #[test]
 fn seed_determines_trace() {
     let run = |seed| {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
+use waybill_engine::Membership;
 use waybill_wal::Lsn;
 
 use super::proof::{advise_loss_of_silent_members, describe_absent_voters};
@@ -424,9 +425,12 @@ impl FailureDetector {
         };
         self.node.set_wait_reason(if is_synchronous {
             (!has_quorum).then(|| describe_wait(own, survey, &support))
+        } else if primary.is_some() {
+            None
+        } else if supporters.iter().copied().any(is_deposed_primary) {
+            Some(describe_unfinished_promotion(survey, &support))
         } else {
-            (primary.is_none() && supporters.iter().copied().any(is_deposed_primary))
-                .then(|| describe_unfinished_promotion(survey, &support))
+            describe_empty_primary(membership, survey)
         });
         self.record_primary_outage(now, !has_quorum && support.is_majority_of(membership));
         let mut voters = supporters.clone();
@@ -546,4 +550,17 @@ fn describe_unfinished_promotion(survey: &Survey, support: &Support<'_>) -> Stri
         survey.describe_addresses(&addresses),
         advise_loss_of_silent_members(members, survey)
     )
+}
+
+/// Returns the wait for the asynchronous primary of `membership`, if its address has an empty node.
+fn describe_empty_primary(membership: &Membership, survey: &Survey) -> Option<String> {
+    let primary = membership.find_voter(membership.primary_id)?;
+    survey.has_empty_node(&primary.address).then(|| {
+        format!(
+            "waiting for the primary, whose last commits no follower may hold, but {} answers \
+             without a database; start the primary on its current disk, or if that disk is lost, \
+             run `waybill promote --accept-data-loss` on a follower",
+            primary.address
+        )
+    })
 }

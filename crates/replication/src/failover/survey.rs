@@ -95,6 +95,8 @@ struct Latency {
     action: Duration,
     answered_at: Duration,
     node_id: Option<NodeId>,
+    /// See [`MemberState::is_empty`].
+    is_empty: bool,
 }
 
 impl Survey {
@@ -182,6 +184,7 @@ impl Survey {
     ) {
         let latency = self.latencies.entry(call.address.clone()).or_default();
         (latency.answered_at, latency.node_id) = (now, Some(state.peer.node_id));
+        latency.is_empty = state.is_empty();
         if call.is_description {
             latency.description = now.saturating_sub(call.started_at);
         } else {
@@ -215,6 +218,11 @@ impl Survey {
     /// Returns the node that has answered the last finished call to `address`.
     pub fn get_node_id(&self, address: &str) -> Option<NodeId> {
         self.latencies.get(address)?.node_id
+    }
+
+    /// Returns whether a node without a database has answered the last finished call to `address`.
+    pub fn has_empty_node(&self, address: &str) -> bool {
+        (self.latencies.get(address)).is_some_and(|latency| latency.is_empty)
     }
 
     /// Returns whether the last finished call to `address` has failed.

@@ -167,7 +167,8 @@ impl Waits {
 
 impl Cluster {
     /// Checks, before a forced promotion, that no commit was acknowledged within `duration`, and
-    /// that synchronous voters advise it. Followers of a lost asynchronous primary report no wait.
+    /// that a node advises it. Followers of an asynchronous primary must do so only if that has no
+    /// database.
     pub(crate) fn check_override_wait(&self, duration: Duration) -> Result {
         let [earlier_lsn, lsn] = [self.world.get_time() - duration, Duration::MAX]
             .map(|time| self.world.model.get_acknowledged_lsn(time));
@@ -177,7 +178,7 @@ impl Cluster {
         let is_synchronous = (statuses.iter().flat_map(|status| &status.membership))
             .all(|membership| membership.is_synchronous());
         ensure!(
-            earlier_lsn == lsn && (is_advised || !is_synchronous),
+            earlier_lsn == lsn && (is_advised || !(is_synchronous || self.has_empty_primary())),
             RequiredWait,
             "the cluster needs a forced promotion, but commits or does not advise it; {}",
             self.describe_nodes()

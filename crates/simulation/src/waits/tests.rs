@@ -14,17 +14,21 @@ const SPARE: NodeIndex = 2;
 
 /// Returns three asynchronous voters.
 fn create_cluster() -> Result<Cluster> {
-    let mut cluster = Cluster::new(Settings {
-        upstreams: vec![None, Some(PRIMARY), Some(PRIMARY)],
+    let mut cluster = Cluster::new(create_settings(2));
+    cluster.run_until("all nodes are voters", has_all_voters)?;
+    cluster.check_liveness()?;
+    Ok(cluster)
+}
+
+fn create_settings(follower_count: usize) -> Settings {
+    Settings {
+        upstreams: [vec![None], vec![Some(PRIMARY); follower_count]].concat(),
         failover: Some(0),
         importer_count: 0,
         max_step_time: Duration::from_millis(1),
         max_network_delay: Duration::from_millis(1),
         ..Settings::from_seed_with_old_disks(0)
-    });
-    cluster.run_until("all nodes are voters", has_all_voters)?;
-    cluster.check_liveness()?;
-    Ok(cluster)
+    }
 }
 
 fn has_all_voters(cluster: &Cluster) -> bool {
@@ -117,5 +121,59 @@ fn promotion_is_forced_after_the_primary_has_voted_for_a_lost_candidate() -> Res
     assert_eq!(count_steps(&cluster, WaitKind::Candidate), 1);
     let counters = &cluster.get_report().counters;
     assert_eq!(counters.get_count(WAITS_FOR_LOST_NODES), 1);
+    Ok(())
+}
+
+/// Promotes `LOST`, gives it a disk without a database, and cuts the power of all nodes.
+fn lose_promoted_database(follower_count: usize, keeps_node_id: bool) -> Result<Cluster> {
+    let mut cluster = Cluster::new(create_settings(follower_count));
+    cluster.machines[PRIMARY].suspended_until = Duration::MAX;
+    cluster.run_for(Duration::from_millis(100))?;
+    let disk = match keeps_node_id {
+        true => cluster.machines[LOST].disk.clone_disk(),
+        false => create_disk(&mut cluster.world),
+    };
+    cluster.check_liveness()?;
+    cluster.run_until("all nodes are voters", has_all_voters)?;
+    cluster.run_for(Duration::from_secs(1))?;
+    cluster.request_promotion(LOST);
+    cluster.run_until("the switchover has ended", |cluster| {
+        cluster.find_intact_primary() == Some((LOST, false))
+    })?;
+    cluster.check_liveness()?;
+    let node_id = cluster.machines[LOST].get_status().unwrap().node_id;
+    cluster.replace_disk(LOST, disk, "disks without a database")?;
+    for index in 0..=follower_count {
+        cluster.crash_node(index, CrashKind::PowerLoss)?;
+    }
+    cluster.run_for(Duration::from_secs(5))?;
+    let state = cluster.machines[LOST].describe_member().unwrap();
+    assert!(state.is_empty());
+    assert_eq!(state.peer.node_id == node_id, keeps_node_id);
+    Ok(cluster)
+}
+
+#[test]
+fn promotion_is_advised_and_forced_after_the_primary_has_lost_its_database() -> Result {
+    for (follower_count, keeps_node_id) in [(1, true), (1, false), (2, true), (2, false)] {
+        let mut cluster = lose_promoted_database(follower_count, keeps_node_id)?;
+        let progress = cluster.machines[PRIMARY].get_status().unwrap().progress;
+        let address = cluster.world.settings.format_address(LOST);
+        assert!(
+            progress.as_ref().is_some_and(|progress| {
+                progress.contains(&format!("{address} answers without a database"))
+                    && progress.contains("`waybill promote --accept-data-loss`")
+            }),
+            "follower_count={follower_count}, keeps_node_id={keeps_node_id}: {}",
+            cluster.describe_nodes()
+        );
+        cluster.check_liveness()?;
+        let counters = &cluster.get_report().counters;
+        assert_eq!(counters.get_count(WAITS_FOR_LOST_NODES), 1);
+        assert_eq!(
+            cluster.machines[PRIMARY].get_status().unwrap().progress,
+            None
+        );
+    }
     Ok(())
 }
