@@ -17,4 +17,4 @@
 - **Cost:** a primary with a low or slow disk stays, and a promotion that needs its vote is refused, until the earlier voters return or are declared lost.
 - **Regression:** `progress` did not name a removed voter for which an election waited. An independent tester (a model) found that.
 - **Wrong guess:** that making enrollment wait left a follower unenrolled for good. The test had crashed a voter that the commit needed, because a rise of k names no process of an absent voter. It now asserts that wait, and starts the voter.
-- **Limit:** after such a misuse, the primary that makes the call halts, which can be the one with the newer commits. Its message names a follower instead of the other primary. An independent tester (a model) showed that with two forced promotions; it has no test.
+- **Limit:** after such a misuse, the primary that makes the call halts, which can be the one with the newer commits. Its message names a follower instead of the other primary. An independent tester (a model) showed that with two forced promotions. `restart_of_an_abandoned_primary_does_not_halt_a_later_one_of_the_same_term` is an expected failure.

@@ -10,6 +10,8 @@ Every answer was right, its lag stayed under 17 ms, and it peaked at 177 MiB.
 So the queue is in the sockets and in the client, which is back-pressure, and no promise is broken. We did not add refusals: a node must receive and parse a read
 to refuse it, and it cannot see how long the read has waited in the client. It also cannot tell this load from a bulk job that pipelines its reads and needs them all.
 
+`reads_that_saturate_the_cores_are_refused` is an expected failure. It doubles the pipelines of eight connections until they take a second, and finds no `TRYAGAIN`.
+
 ## Imports are paced for the followers of a relay
 
 An older list had this as open, but [c3053ba had closed it](scaling.md). With a link of 20 MB/s between a relay and its follower, an

@@ -1,14 +1,16 @@
 //! When a synchronous primary resigns, and who succeeds it.
 
+use std::pin::pin;
+use std::task::{Context, Waker};
 use std::time::Duration;
 
 use waybill_engine::{DiskLevel, Stage};
 use waybill_faultfs::{Fault, Operation};
 use waybill_replication::{AdminCommand, Role};
 
-use crate::cluster::PRIMARY;
+use crate::cluster::{Cluster, PRIMARY};
 use crate::failover::create_cluster;
-use crate::support::format_put;
+use crate::support::{format_put, submit_command};
 
 #[test]
 fn stopping_primary_hands_over_only_if_the_others_can_commit_without_it() {
@@ -77,6 +79,17 @@ fn primary_with_a_low_disk_hands_over_once_to_a_voter_with_room() {
     }
 }
 
+/// Flips a bit in the log of the node at `index`, whose scrub reports it, and fails its checkpoints.
+fn damage_log_and_fail_checkpoints(cluster: &mut Cluster, index: usize) {
+    let (disk, database) = (&cluster.machines[index].disk, cluster.get_database(index));
+    disk.inject_fault(Fault::new(Operation::Write, "manifest").with_failure_count(u64::MAX));
+    let mut paths = disk.list_files().into_keys();
+    let segment = paths.find(|path| path.extension() == Some("wal".as_ref()));
+    disk.flip_bit(segment.unwrap(), (4096 + 10) * 8);
+    cluster.wait_until(|_| database.run_stage(Stage::Scrub).is_err());
+    cluster.run_for(Duration::from_secs(1));
+}
+
 #[test]
 fn voter_that_cannot_checkpoint_past_log_damage_stands_for_election_last() {
     for (damaged, intact) in [(1, 2), (2, 1)] {
@@ -84,16 +97,8 @@ fn voter_that_cannot_checkpoint_past_log_damage_stands_for_election_last() {
         (cluster.machines[damaged].options.database).scrub_interval = Duration::from_secs(1);
         cluster.restart_node(damaged, None);
         cluster.run_for(Duration::from_secs(3));
-        let (disk, database) = (
-            &cluster.machines[damaged].disk,
-            cluster.get_database(damaged),
-        );
-        disk.inject_fault(Fault::new(Operation::Write, "manifest").with_failure_count(u64::MAX));
-        let mut paths = disk.list_files().into_keys();
-        let segment = paths.find(|path| path.extension() == Some("wal".as_ref()));
-        disk.flip_bit(segment.unwrap(), (4096 + 10) * 8);
-        cluster.wait_until(|_| database.run_stage(Stage::Scrub).is_err());
-        cluster.run_for(Duration::from_secs(1));
+        let database = cluster.get_database(damaged);
+        damage_log_and_fail_checkpoints(&mut cluster, damaged);
 
         cluster.crash_node(PRIMARY);
         cluster
@@ -103,6 +108,33 @@ fn voter_that_cannot_checkpoint_past_log_damage_stands_for_election_last() {
 
         assert_eq!(cluster.wait_for_primary(), intact);
     }
+}
+
+/// Open bug: `journal/bug-commits-behind-reported-log-damage.md`.
+#[test]
+#[should_panic(expected = "the primary that answers no write keeps its role")]
+fn primary_that_cannot_checkpoint_past_log_damage_hands_over() {
+    let mut cluster = create_cluster(2, 0);
+    (cluster.machines[PRIMARY].options.database).scrub_interval = Duration::from_secs(1);
+    cluster.restart_node(PRIMARY, None);
+    cluster.run_for(Duration::from_secs(3));
+    let command = AdminCommand::SetSyncFollowerCount(1);
+    cluster.run_admin_command(PRIMARY, command).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    let database = cluster.get_node(PRIMARY).get_writable().unwrap();
+    damage_log_and_fail_checkpoints(&mut cluster, PRIMARY);
+
+    let outcomes = pin!(submit_command(&database, "COMMIT - DELETE parcels a"));
+    cluster.run_for(Duration::from_secs(60));
+
+    assert!(database.has_required_log_damage());
+    let outcomes = outcomes.poll(&mut Context::from_waker(Waker::noop()));
+    let primary = cluster.wait_for_primary();
+    assert!(
+        outcomes.is_ready() || primary != PRIMARY,
+        "the primary that answers no write keeps its role"
+    );
+    assert_ne!(primary, PRIMARY);
 }
 
 #[test]

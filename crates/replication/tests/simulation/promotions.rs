@@ -738,3 +738,36 @@ fn candidate_behind_the_retained_log_completes_its_seed_without_a_primary() {
         expected_digest
     );
 }
+
+/// Open bug: `journal/bug-automatic-actions-during-voter-change.md`.
+#[test]
+#[should_panic(expected = "the primary in use has halted")]
+fn restart_of_an_abandoned_primary_does_not_halt_a_later_one_of_the_same_term() {
+    let (abandoned, in_use) = (1, 2);
+    let mut cluster = create_cluster(2, 0);
+    cluster.machines[in_use].options.follow = Some(abandoned.to_string());
+    cluster.restart_node(in_use, None);
+    cluster.wait_for_convergence(in_use);
+    (PRIMARY..=in_use).for_each(|index| cluster.crash_node(index));
+    for index in [abandoned, in_use] {
+        cluster.start_node(index).unwrap();
+        cluster.run_for(SETTLING_TIME);
+        (cluster.run_admin_command(index, PROMOTE_WITHOUT_MAJORITY)).unwrap();
+        commit_row(&mut cluster, index, "a");
+        assert_eq!(cluster.get_status(index).term, 2);
+        if index == abandoned {
+            cluster.crash_node(index);
+        }
+    }
+
+    cluster.start_node(abandoned).unwrap();
+    cluster.run_for(SETTLING_TIME);
+
+    let error = cluster.get_last_error(in_use);
+    assert!(
+        !error.contains("also the primary of term 2"),
+        "the primary in use has halted: {error}"
+    );
+    assert!(cluster.get_node(in_use).get_writable().is_ok());
+    assert!(cluster.get_node(abandoned).get_writable().is_err());
+}

@@ -1,6 +1,6 @@
 //! The disk space and the written bytes of tables whose rows expire.
 
-use waybill_store::{EntryValue, IoMode, ScanOptions};
+use waybill_store::{EntryValue, IoMode, ReadError, ScanOptions};
 
 use crate::compaction::{checkpoint_and_compact, scatter_indexes};
 use crate::fixture::*;
@@ -98,6 +98,54 @@ fn scan_passes_expired_files_but_not_the_bases_of_live_operands() {
         }
         expected.reverse();
     }
+}
+
+/// Expires 99 of each 100 rows, and asserts that a scan steps over fewer than 2,048 of them.
+fn assert_scan_passes_expired_rows(has_live_rows_in_same_files: bool) {
+    const ROW_COUNT: u64 = 5000;
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    fixture.put_rows(0..ROW_COUNT);
+    if !has_live_rows_in_same_files {
+        checkpoint_and_compact(&mut fixture);
+    }
+    fixture.put_rows((0..ROW_COUNT).step_by(100));
+    let expiry_lsn = fixture.lsn;
+    checkpoint_and_compact(&mut fixture);
+    let run_count = fixture.get_table_statistics().run_count;
+    assert_eq!(run_count, if has_live_rows_in_same_files { 1 } else { 2 });
+    let scan_all = |fixture: &Fixture, mode| {
+        scan_rows(&fixture.store.get_view(), TABLE, ScanOptions::ALL, mode)
+    };
+    // All blocks are then cached, so only the count of deleted entries can cause `WouldBlock`.
+    for mode in [IoMode::Blocking, IoMode::CacheOnly] {
+        assert_eq!(scan_all(&fixture, mode).unwrap().len() as u64, ROW_COUNT);
+    }
+    fixture.expire_rows(TABLE, expiry_lsn);
+    fixture.publish();
+
+    let expected = list_model_rows(&fixture.model, TABLE);
+    assert_eq!(expected.len(), 50);
+    assert_eq!(scan_all(&fixture, IoMode::Blocking).unwrap(), expected);
+    let result = scan_all(&fixture, IoMode::CacheOnly);
+    assert!(
+        !matches!(result, Err(ReadError::WouldBlock)),
+        "the scan steps over the expired rows"
+    );
+    assert_eq!(result.unwrap(), expected);
+}
+
+/// Open bug: `journal/bug-scan-steps-over-expired-files.md`.
+#[test]
+#[should_panic(expected = "the scan steps over the expired rows")]
+fn scan_passes_expired_rows_in_files_with_live_ones() {
+    assert_scan_passes_expired_rows(true);
+}
+
+/// Open bug: `journal/bug-scan-steps-over-expired-files.md`.
+#[test]
+#[should_panic(expected = "the scan steps over the expired rows")]
+fn scan_passes_expired_rows_between_the_keys_of_another_run() {
+    assert_scan_passes_expired_rows(false);
 }
 
 fn import_operands(fixture: &mut Fixture, indexes: impl IntoIterator<Item = u64>) {

@@ -2,12 +2,12 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use waybill_faultfs::generate_filler;
 
 use crate::harness::{
-    Connection, Node, assert_contains, encode_commands, generate_puts, wait_until,
+    Connection, Node, TIMEOUT, assert_contains, encode_commands, generate_puts, wait_until,
 };
 
 const MEMORY_LIMIT_BYTES: u64 = 128 << 20;
@@ -172,6 +172,49 @@ fn long_read_ends_with_its_client_or_when_it_keeps_others_waiting() {
     wait_until("an abandoned read ends", || {
         primary.fetch_metric(r#"errors_total{code="TRYAGAIN"}"#) == 3.0
     });
+}
+
+/// Pipelines `read_count` reads of the absent row `a` on a new connection. Returns the replies.
+fn pipeline_reads(address: &str, read_count: usize) -> String {
+    let mut requests = encode_commands(&["READ GET t a"]).repeat(read_count);
+    requests.extend(encode_commands(&["QUIT"]));
+    let stream = TcpStream::connect(address).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| (&stream).write_all(&requests).unwrap());
+        std::io::read_to_string(&stream).unwrap()
+    })
+}
+
+/// Open bug: `journal/overload-limits.md`.
+#[test]
+#[should_panic(expected = "no excess read is refused")]
+fn reads_that_saturate_the_cores_are_refused() {
+    /// Twice the duration of an overload of the disk after which cold reads are refused.
+    const MIN_OVERLOAD_DURATION: Duration = Duration::from_secs(1);
+    let primary = Node::create_primary("");
+    let address = &primary.address;
+    // The load doubles until it is an overload, whatever the speed of the machine.
+    let mut read_count = 1000;
+    loop {
+        let start_time = Instant::now();
+        let replies = std::thread::scope(|scope| {
+            let threads = [(); 8].map(|()| scope.spawn(|| pipeline_reads(address, read_count)));
+            threads.map(|thread| thread.join().unwrap())
+        });
+        let duration = start_time.elapsed();
+        if replies.iter().any(|text| text.contains("-TRYAGAIN")) {
+            return;
+        }
+        for text in replies {
+            assert_eq!(text.matches("$-1\r\n").count(), read_count);
+        }
+        assert!(
+            duration < MIN_OVERLOAD_DURATION,
+            "no excess read is refused, although the queue took {duration:?}"
+        );
+        read_count *= 2;
+    }
 }
 
 #[test]
