@@ -22,3 +22,6 @@ that time, may precede the feed.
 a call can mark the start. `open_feed_from_now` resolves `NOW` before it returns, as Python's `open_feed` does
 (`feed_from_now_has_the_commits_before_its_first_read`). For `open_feed("NOW")`, that point is the return of the first `read_page`.
 Starting it at the highest known LSN would miss nothing, but would replay all commits since an idle client's last request.
+
+With `NOW` left to the first `read_page`, that test fails with `the feed has skipped LSN 5`. Python's
+`test_feed_from_now_begins_when_it_is_opened` fails under the same change.

@@ -42,7 +42,8 @@ The rule for old receipts was at first off with these options, so a corrected re
 
 - With duplicate keys, a superseded line differs from the table too. Such a difference now stays pending until a later line replaces it, as
   it did without a run id. That costs up to 200 bytes per differing row or merged value. A tester measured 1.6 GB for the first import of a pipe,
-  so it is done only if an old receipt has that table and run id.
+  so it is done only if an old receipt has that table and run id. In `piped_import_with_a_run_id_keeps_no_differences_in_memory`, the import peaks at
+  46 MiB. Without that condition it takes 427 MiB, and the test fails.
 - With `skip`, a row from before the import and an import with other options leave the same row and the same receipt. Both are refused, so a
   right retry of an old import that skipped a differing row fails too, and changes nothing.
 - If every differing row was updated after an old receipt, a retry and a correction leave the same state. The retry must succeed, and a

@@ -7,6 +7,6 @@ The next mapping for the heap would abort the node.
 
 **Fix.** At most 32,768 table files are open.
 
-**Test.** The server's `open_table_files_leave_mappings_for_the_heap`.
+**Test.** The server's `open_table_files_leave_mappings_for_the_heap`, which fails with the earlier limit. It checks the descriptor plan, and opens no file.
 
 **Cost.** Files are opened on demand from half as much data on.

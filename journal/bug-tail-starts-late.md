@@ -33,3 +33,4 @@ The tests are `tail_prints_what_commits_while_its_only_listed_node_is_silent`, w
 
 A tester showed that the search stopped at an LSN jump, and waited for a dead node to confirm that the log was truncated. It now continues
 behind a jump, and stays within the retained log (`tail_finds_the_commits_since_its_launch_before_a_jump`).
+Without that fix, `tail_does_not_search_truncated_log_beside_a_dead_node` fails with the warning of the search's timeout.

@@ -13,7 +13,7 @@ use waybill_client::{Change, Client, FeedTransaction, Row, Scan};
 use waybill_testkit::Process;
 
 use crate::harness::{
-    Connection, Disk, Load, Node, Output, Proxy, assert_contains, build_command,
+    Connection, Disk, Load, Node, Output, Proxy, Repository, assert_contains, build_command,
     generate_listen_address, generate_puts, overwrite_bytes, preload_clock_library, run_command,
     send_signal, wait_until,
 };
@@ -647,6 +647,26 @@ fn tail_fails_if_a_commit_since_its_launch_is_truncated() {
         run_count += 1;
         run_count == 20
     });
+}
+
+/// The client reports `TRUNCATED` only once every node has, so such a search ends with its timeout.
+#[test]
+fn tail_does_not_search_truncated_log_beside_a_dead_node() {
+    let (mut original, repository) = (Node::create_primary(""), Repository::create());
+    let mut connection = original.connect();
+    connection.execute_for_number("COMMIT - PUT t a 0");
+    connection.execute_for_number("DB.CHECKPOINT");
+    repository.back_up(&original, "");
+    original.kill();
+    // The newest commit of the restored node precedes its log.
+    let restored = repository.restore("");
+
+    let addresses = format!("{},{}", restored.address, original.address);
+    let output = run_on_nodes("tail --once", &addresses).expect_status(0);
+
+    assert_contains(&output.stderr, "started at cursor");
+    let has_failed_search = output.stderr.contains("cannot search the log");
+    assert!(!has_failed_search, "{}", output.stderr);
 }
 
 #[test]

@@ -1,9 +1,12 @@
 //! Imports that repeat an earlier one, as a whole or in part.
 
 use std::fs;
+use std::io::Write;
+
+use waybill_testkit::Process;
 
 use super::Fixture;
-use crate::harness::{Connection, Output, assert_contains};
+use crate::harness::{Connection, Output, assert_contains, wait_until};
 
 #[tokio::test]
 async fn file_applies_once_whatever_the_other_files_are() {
@@ -82,6 +85,42 @@ async fn duplicate_in_a_merge_supersedes_only_its_own_columns() {
     assert_contains(
         &import().expect_status(1).stderr,
         "line 1 now has other values",
+    );
+}
+
+#[tokio::test]
+async fn piped_import_with_a_run_id_keeps_no_differences_in_memory() {
+    const ROW_COUNT: usize = 100_000;
+    const COLUMN_COUNT: usize = 20;
+    let fixture = Fixture::start().await;
+    let names = Vec::from_iter((0..COLUMN_COUNT).map(|index| format!("c{index}")));
+    let mut connection = Connection::connect(&fixture.cluster.addresses[0]);
+    connection.execute_for_number(&format!("TABLE.CREATE u {} INT", names.join(" INT ")));
+    let generate_input = |value: u8| {
+        let cells = format!(",{value}").repeat(COLUMN_COUNT);
+        let rows = String::from_iter((0..ROW_COUNT).map(|key| format!("{key}{cells}\n")));
+        format!("key,{}\n{rows}", names.join(","))
+    };
+    let output = fixture.run_with_input("import u - --run-id a", generate_input(0).as_bytes());
+    output.expect_status(0);
+
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    let arguments = "import u - --run-id b --if-exists merge --allow-duplicate-keys";
+    let mut import = Process::spawn(fixture.build_command(arguments).stdin(reader)).unwrap();
+    let input = generate_input(1);
+    std::thread::spawn(move || writer.write_all(input.as_bytes()));
+    let mut peak_bytes = 0;
+    wait_until("the import exits", || {
+        peak_bytes = import.get_peak_memory_bytes().unwrap_or(peak_bytes);
+        import.get_exit_status().unwrap().is_some()
+    });
+
+    assert!(import.wait_for_exit().unwrap().success());
+    assert_contains(&connection.execute("READ GET u 0"), "c19 1]");
+    // An entry for each changed value takes over 400 MB.
+    assert!(
+        (1..200 << 20).contains(&peak_bytes),
+        "peak_bytes={peak_bytes}"
     );
 }
 
