@@ -204,9 +204,19 @@ fn schema_version_ends_with_a_drop_or_a_restart() {
 fn schema_version_of_a_drop_ignores_other_tables_and_never_repeats() {
     let primary = Node::create_primary("");
     let mut connection = primary.connect();
+    // The hashes of `events` and `tmp_367` must select the same slot, whose version a drop raises.
+    connection.execute_for_number("TABLE.CREATE tmp_367 n INT");
+    for (table, expects_same_slot) in [("other", false), ("events", true)] {
+        connection.execute_for_number(&format!("TABLE.CREATE {table} n INT"));
+        let refusal = connection.execute("TABLE.DROP a@schema_version=0 tmp_367");
+        connection.execute_for_number(&format!("TABLE.DROP - {table}"));
+        let is_same_slot = connection.execute("TABLE.DROP a@schema_version=0 tmp_367") != refusal;
+        assert_eq!(is_same_slot, expects_same_slot, "table={table}");
+    }
+    connection.execute_for_number("TABLE.DROP - tmp_367");
+
     let mut refusals = std::collections::HashSet::new();
     for definition_count in (1..=3).rev() {
-        // The hashes of these two names select the same slot.
         for _ in 0..definition_count {
             connection.execute_for_number("TABLE.CREATE tmp_367 n INT");
         }
