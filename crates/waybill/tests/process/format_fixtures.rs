@@ -15,7 +15,7 @@ const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixt
 /// The state at LSN 24, at which the history of version 1 ends and that of version 2 continues.
 const COMMON_DIGEST: &str = "35a16c89d4d8234def6308e3b7681a43";
 const FORMAT_2_DIGEST: &str = "1a6ce79819a7de1dc5a9c6031365a66a";
-/// The peers that the directories of versions 2 and 3 remember. Both have the same history.
+/// The peers that the directories of versions 2 to 4 remember. All have the same history.
 const FORMAT_2_ADDRESSES: [&str; 2] = ["127.0.2.2:7790", "127.0.2.2:7791"];
 
 /// Returns a directory that holds `data` and `backup`, and from version 2 on `follower`.
@@ -159,11 +159,13 @@ fn assert_final_state_of_format_2(node: &Node) {
 }
 
 #[test]
-fn data_directories_of_formats_2_and_3_keep_their_term_and_resume_replication() {
+fn data_directories_of_formats_2_to_4_keep_their_term_and_resume_replication() {
     // The nodes find silent peers there. If a bind fails, a concurrent run of this test provides one.
     let _listeners = FORMAT_2_ADDRESSES.map(TcpListener::bind);
     assert_directories_resume_replication(2);
     assert_directories_resume_replication(3);
+    // Only its node file has version 4. Its log and its backup have version 3.
+    assert_directories_resume_replication(4);
 }
 
 fn assert_directories_resume_replication(version: u32) {
