@@ -121,6 +121,8 @@ checks apply as before: the history only grows, and all nodes converge on it.
 The operator reads the reply to each declaration. It repeats one only to a node that has answered with an error or has restarted, and to none while the
 process that has committed it runs. The exception is a declared id that runs again from a snapshot: it can be enrolled and lost anew (`old-disks` 1900000369).
 An independent reader (a model) found that an earlier version repeated every 3 s, so a cluster that ignored an accepted declaration could pass.
+Another found that no wait was asserted for an id that had ever been declared. Now only a declaration that a running process has accepted or not answered
+suspends the assertion, and none does for `Candidate`. A refused or forgotten one does not (`wait_is_asserted_after_a_refused_or_forgotten_declaration`).
 Repetitions are limited to 10 per 100 seeds; the highest measured rate is 1.
 
 At that timeout, a run also forces a promotion if no declaration can restore a quorum, or if an asynchronous primary is lost or has no database. It first asserts

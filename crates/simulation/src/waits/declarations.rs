@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use waybill_engine::NodeId;
-use waybill_replication::{AdminCommand, AdminResult};
+use waybill_replication::{AdminCommand, AdminError, AdminResult};
 
 use crate::NodeIndex;
 use crate::node::Machine;
@@ -42,15 +42,33 @@ impl Declarations {
         }
     }
 
+    /// Returns the reply, if any, of each running process that has got a declaration of `node_id`.
+    fn list_replies(
+        &mut self,
+        node_id: NodeId,
+        machines: &[Machine],
+    ) -> Vec<(NodeIndex, &Option<AdminResult>)> {
+        let mut replies = Vec::new();
+        for (&index, request) in self.0.get_mut(&node_id).into_iter().flatten() {
+            if request.process_start_time == machines[index].get_process_start_time() {
+                request.reply = request.reply.take().or_else(&mut request.poll_reply);
+                replies.push((index, &request.reply));
+            }
+        }
+        replies
+    }
+
+    /// Returns whether a running process has got a declaration of `node_id`, and has not refused it.
+    pub fn may_take_effect(&mut self, node_id: NodeId, machines: &[Machine]) -> bool {
+        (self.list_replies(node_id, machines).iter())
+            .any(|(_, reply)| matches!(reply, None | Some(Ok(_) | Err(AdminError::Unknown(_)))))
+    }
+
     /// Returns the machines to which the operator may send a declaration of `node_id` now.
     pub fn list_recipients(&mut self, node_id: NodeId, machines: &[Machine]) -> Vec<NodeIndex> {
         let mut recipients = Vec::from_iter(0..machines.len());
-        for (&index, request) in self.0.get_mut(&node_id).into_iter().flatten() {
-            if request.process_start_time != machines[index].get_process_start_time() {
-                continue;
-            }
-            request.reply = request.reply.take().or_else(&mut request.poll_reply);
-            match request.reply {
+        for (index, reply) in self.list_replies(node_id, machines) {
+            match reply {
                 // The declaration is committed, so it also binds each later primary.
                 Some(Ok(change)) if change.lsn > 0 => return Vec::new(),
                 Some(Ok(_)) | None => recipients.retain(|&recipient| recipient != index),

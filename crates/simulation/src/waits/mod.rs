@@ -62,6 +62,8 @@ struct Wait {
     /// The primary at `started_at`.
     primary: Option<NodeStatus>,
     lost_ids: BTreeSet<NodeId>,
+    /// Whether the step for this wait was in effect or unanswered on some node at `started_at`.
+    has_active_declaration: bool,
 }
 
 /// The waits during one call of [`Cluster::run_until`].
@@ -90,10 +92,8 @@ impl Waits {
             return Ok(());
         };
         for (&kind, wait) in &self.by_kind {
-            // An earlier declaration may still take effect.
             ensure!(
-                (wait.lost_ids.iter()).any(|id| cluster.declarations.contains_node(id))
-                    || wait.is_kept(kind, cluster, &statuses),
+                wait.has_active_declaration || wait.is_kept(kind, cluster, &statuses),
                 RequiredWait,
                 "the wait {kind:?} for {:?} has ended without the operator; {}",
                 wait.lost_ids,
@@ -104,6 +104,9 @@ impl Waits {
             lost_ids.retain(|&node_id| is_step_advised(kind, node_id, &statuses));
             if !lost_ids.is_empty() {
                 self.by_kind.entry(kind).or_insert_with(|| Wait {
+                    has_active_declaration: kind != WaitKind::Candidate
+                        && (lost_ids.iter())
+                            .any(|&id| cluster.declarations.may_take_effect(id, &cluster.machines)),
                     started_at: now,
                     last_lsn: cluster.world.model.get_last_entry().position.lsn,
                     primary: cluster.find_primary().map(|index| statuses[index].clone()),

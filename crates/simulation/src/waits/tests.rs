@@ -5,6 +5,8 @@ use std::time::Duration;
 use waybill_engine::NodeId;
 use waybill_replication::{AdminCommand, Role};
 
+use super::Waits;
+use crate::Check;
 use crate::node::create_disk;
 use crate::{Cluster, CrashKind, NodeIndex, Result, Settings, WAITS_FOR_LOST_NODES, WaitKind};
 
@@ -99,6 +101,56 @@ fn committed_declaration_is_repeated_only_after_a_restart_of_its_recipient() -> 
     cluster.run_for(Duration::from_secs(1))?;
 
     assert!(list_recipients(&mut cluster, lost_id).contains(&PRIMARY));
+    Ok(())
+}
+
+fn poll_waits_for(waits: &mut Waits, cluster: &mut Cluster, duration: Duration) -> Result {
+    let deadline = cluster.world.get_time() + duration;
+    while cluster.world.get_time() < deadline {
+        waits.poll_cluster(cluster)?;
+        cluster.run_steps(50)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn wait_is_asserted_after_a_refused_or_forgotten_declaration() -> Result {
+    for is_refused in [true, false] {
+        let mut cluster = create_cluster()?;
+        let lost_id = cluster.machines[LOST].get_status().unwrap().node_id;
+        let declare_loss = |cluster: &mut Cluster| {
+            (cluster.declarations).submit_commands(lost_id, &cluster.machines, &mut cluster.world);
+            cluster.run_for(Duration::from_millis(500))
+        };
+        if is_refused {
+            declare_loss(&mut cluster)?;
+        }
+        destroy_disk(&mut cluster)?;
+        cluster.machines[SPARE].suspended_until = Duration::MAX;
+        cluster.crash_node(PRIMARY, CrashKind::Kill)?;
+        if !is_refused {
+            cluster.run_for(Duration::from_millis(500))?;
+            declare_loss(&mut cluster)?;
+            let (declarations, machines) = (&mut cluster.declarations, &cluster.machines);
+            assert!(declarations.may_take_effect(lost_id, machines));
+            cluster.crash_node(PRIMARY, CrashKind::Kill)?;
+            cluster.crash_node(SPARE, CrashKind::Kill)?;
+        }
+        cluster.machines[SPARE].suspended_until = Duration::ZERO;
+        let mut waits = Waits::new(cluster.world.get_time());
+        poll_waits_for(&mut waits, &mut cluster, Duration::from_millis(1500))?;
+        assert!(waits.by_kind.contains_key(&WaitKind::Restart));
+
+        // To `waits`, this is a primary that stops waiting by itself.
+        cluster.submit_to_primary(AdminCommand::RemoveLostNode(lost_id.to_string()));
+        let result = poll_waits_for(&mut waits, &mut cluster, Duration::from_secs(1));
+
+        assert_eq!(
+            result.map_err(|violation| violation.check),
+            Err(Check::RequiredWait),
+            "is_refused={is_refused}"
+        );
+    }
     Ok(())
 }
 
