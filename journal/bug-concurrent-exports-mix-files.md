@@ -9,5 +9,6 @@
   The wait now polls, the lock file has mode 0666, a dangling link is followed, and the access of a file that was absent is copied under the lock.
   A third tester (a model) found that the first form of that change missed a dangling link to another listed file, a switched directory link, and a file that a consumer had moved away.
 - **Tests:** `concurrent_exports_leave_the_files_of_one`, `export_that_starts_while_the_file_is_absent_keeps_its_link_and_access`, `wait_for_the_lock_can_be_cancelled` and `other_users_can_open_the_lock_file`.
+  With a blocking lock the third one never ends, and without the change of mode the fourth one fails.
 - **Cost:** an export that is paused during its renames blocks the other exports of several files into that directory. The last to rename wins,
   even with the older snapshot. Where the lock cannot be taken, as on a file system without locks or between another user's creation of the file and its change of mode, the export warns and proceeds without it.

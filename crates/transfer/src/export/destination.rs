@@ -11,7 +11,7 @@ use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
 use rustix::io::Errno;
 use tempfile::TempPath;
 
-use super::lock::lock_directories;
+use super::lock::{LOCK_FILE_NAME, lock_directories};
 use crate::STANDARD_STREAM;
 use crate::job::{MAX_LINK_COUNT, resolve_path};
 
@@ -20,6 +20,8 @@ const GROUP_MASK: u32 = 0o060;
 const ACL_ATTRIBUTE: &str = "system.posix_acl_access";
 const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
 const TEMPORARY_PREFIX: &str = ".waybill-export-";
+/// The kernel appends this to the link `/proc/PID/fd/N` of a deleted file.
+const DELETED_SUFFIX: &[u8] = b" (deleted)";
 
 pub enum Destination {
     /// Standard output, a pipe or a device, which must not be replaced.
@@ -53,6 +55,22 @@ fn find_descriptor(path: &Path) -> Option<RawFd> {
     None
 }
 
+/// Returns the absolute path of the file to replace. A symbolic link to that file remains one.
+fn resolve_output_path(path: &Path) -> io::Result<PathBuf> {
+    let resolved = std::path::absolute(resolve_path(path))?;
+    let name = resolved.file_name().unwrap_or_default();
+    if name.eq_ignore_ascii_case(LOCK_FILE_NAME) {
+        let message = format!("the name {LOCK_FILE_NAME} is reserved for the lock of exports");
+        return Err(io::Error::other(message));
+    }
+    let get_inode = |path: &Path| path.metadata().ok().map(|file| (file.dev(), file.ino()));
+    if name.as_encoded_bytes().ends_with(DELETED_SUFFIX) && get_inode(path) != get_inode(&resolved)
+    {
+        return Err(io::Error::other("it is the descriptor of a deleted file"));
+    }
+    Ok(resolved)
+}
+
 impl Destination {
     /// Returns the destination and the file to write to.
     pub fn open(path: &Path) -> io::Result<(Self, File)> {
@@ -75,8 +93,7 @@ impl Destination {
         if path.as_os_str().as_encoded_bytes().ends_with(b"/") {
             return Err(io::ErrorKind::IsADirectory.into());
         }
-        // A symbolic link to the file remains one.
-        let path = std::path::absolute(resolve_path(path))?;
+        let path = resolve_output_path(path)?;
         let (file, temporary) = tempfile::Builder::new()
             .prefix(TEMPORARY_PREFIX)
             .permissions(Permissions::from_mode(OWNER_MODE))
@@ -307,6 +324,45 @@ mod tests {
     fn publish_and_get_mode(path: &Path) -> u32 {
         publish_files(vec![Destination::open(path).unwrap().0]).unwrap();
         path.metadata().unwrap().mode() & 0o777
+    }
+
+    #[test]
+    fn name_of_the_lock_file_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let link = directory.path().join("link");
+        std::os::unix::fs::symlink(".waybill-export-lock", &link).unwrap();
+        for path in [directory.path().join(".waybill-export-lock"), link] {
+            let error = Destination::open(&path)
+                .err()
+                .expect("the name is accepted");
+            assert!(error.to_string().contains("reserved"), "{error}");
+        }
+    }
+
+    #[test]
+    fn deleted_file_of_another_process_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("rows");
+        let mut holder = std::process::Command::new("cat")
+            .stdin(std::process::Stdio::piped())
+            .stdout(File::create(&path).unwrap())
+            .spawn()
+            .unwrap();
+        let descriptor_path = PathBuf::from(format!("/proc/{}/fd/1", holder.id()));
+        Destination::open(&descriptor_path).unwrap();
+        fs::remove_file(&path).unwrap();
+        let check_refusal = || {
+            let result = Destination::open(&descriptor_path);
+            let error = result.err().expect("the deleted file is accepted");
+            assert!(error.to_string().contains("deleted"), "{error}");
+        };
+        check_refusal();
+        // An unrelated file can have the name that the kernel shows.
+        let unrelated_path = directory.path().join("rows (deleted)");
+        fs::write(&unrelated_path, "").unwrap();
+        check_refusal();
+        Destination::open(&unrelated_path).unwrap();
+        holder.wait().unwrap();
     }
 
     #[test]

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use rustix::fs::OFlags;
 
-const LOCK_FILE_NAME: &str = ".waybill-export-lock";
+pub const LOCK_FILE_NAME: &str = ".waybill-export-lock";
 const SHARED_MODE: u32 = 0o666;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A longer wait is logged once.
