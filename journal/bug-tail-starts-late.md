@@ -25,8 +25,14 @@ frozen at its start. A limit on the first answer's delay would only narrow the w
 passed, so a wrong clock cannot replay a long history. That costs one more read of the feed, or about 2 log n after n commits.
 
 Only clocks can order a commit and a launch: a commit just before it, and one between it and the first answer, leave the same log. So `tail` also writes
-`started at cursor N` to standard error, and every commit that is sent after that line is printed, whatever the clocks say. With a local clock that is ahead,
-the earlier ones are still skipped: `tail_finds_the_commits_since_its_launch_although_its_clock_is_ahead` is an expected failure.
+`started at cursor N` to standard error, and every commit that is sent after that line is printed, whatever the clocks say.
+
+**A clock that is ahead** still skipped the earlier ones. `INFO` now has `primary_time_us`, which a follower derives from its last commit. One more request
+brackets the launch on that clock. If the local time lies above the bracket, the commits from its lower end to the reported time count too. So the error is at most
+the latency of that request. The first attempt had no upper end, and printed a commit from before the primary's clock was set back.
+The tests are `tail_finds_the_commits_since_its_launch_although_its_clock_is_ahead`, which was an expected failure, and
+`tail_finds_the_commits_since_its_launch_on_a_follower_whose_primary_has_another_time`. Nodes of earlier releases report no time, so with them only the local clock counts.
+A commit whose time is before the launch on both clocks is still taken for an earlier one. That needs a local clock that is ahead, and also a step of the primary's during the start.
 
 The tests are `tail_prints_what_commits_while_its_only_listed_node_is_silent`, which was an expected failure,
 `tail_starts_between_the_commits_before_and_after_its_launch` and `tail_prints_every_commit_after_its_reported_start`.

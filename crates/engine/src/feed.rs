@@ -193,8 +193,7 @@ impl<'a> PageReader<'a> {
         if (header.id).is_some_and(|(_, fingerprint)| *fingerprint == FENCED_FINGERPRINT) {
             return Ok(Continue(()));
         }
-        let first_lsn =
-            (header.import.or(header.chunks)).map_or(commit_lsn, |chain| chain.first_lsn);
+        let first_lsn = header.get_first_lsn(commit_lsn);
         let start = resume_at.unwrap_or((first_lsn, 0));
         if !(first_lsn..=commit_lsn).contains(&start.0) {
             return Err(self.reject_cursor());

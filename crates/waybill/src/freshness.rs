@@ -30,16 +30,26 @@ pub struct ReaderOptions {
     allow_stale: bool,
 }
 
+/// What the serving nodes reported during discovery.
+pub struct InitialState {
+    pub connector: Connector,
+    /// The LSN of the first answers, unless none of them is from a node that serves a recent state.
+    pub lsn: Option<u64>,
+    /// The first LSN that any node retains.
+    pub first_retained_lsn: u64,
+    pub serving_addresses: Vec<String>,
+    /// The primary of the newest term, if it serves.
+    pub primary_address: Option<String>,
+}
+
 impl ReaderOptions {
     /// Returns a client whose session reflects every commit acknowledged before this call.
     pub async fn connect_client(&self) -> Result<Client> {
-        Ok(self.connect_with_initial_lsn().await?.0)
+        Ok(self.connect_with_initial_state().await?.0)
     }
 
-    /// As [`Self::connect_client`], which can take seconds. Also returns the LSN of the first
-    /// answers, unless none of them is from a node that serves a recent state, and the first LSN
-    /// that any node retains.
-    pub async fn connect_with_initial_lsn(&self) -> Result<(Client, Option<u64>, u64)> {
+    /// As [`Self::connect_client`], which can take seconds.
+    pub async fn connect_with_initial_state(&self) -> Result<(Client, InitialState)> {
         let start_time = Instant::now();
         let connector = self.nodes.load_connector()?;
         let nodes = self.nodes.discover_database(&connector).await?;
@@ -54,9 +64,7 @@ impl ReaderOptions {
             bail!(Vec::from_iter(reasons).join("; "));
         };
 
-        let serving_infos = infos.clone().filter(|info| info.is_serving());
-        let retained_lsns = serving_infos.filter_map(|info| info.get_u64("first_retained_lsn"));
-        let first_retained_lsn = retained_lsns.min().unwrap_or(0);
+        let initial_state = find_initial_state(&connector, &nodes, newest_info.get_log_term());
 
         let min_lsn;
         if self.allow_stale {
@@ -88,7 +96,7 @@ impl ReaderOptions {
         }
         let client = Client::connect_with_options(addresses, options).await?;
         client.observe_lsn(min_lsn);
-        Ok((client, find_initial_lsn(&nodes), first_retained_lsn))
+        Ok((client, initial_state))
     }
 }
 
@@ -102,6 +110,26 @@ fn get_position(info: &Info) -> (u64, u64) {
 
 fn get_lag(info: &Info) -> Duration {
     Duration::from_millis(info.get_u64("lag_ms").unwrap_or(u64::MAX))
+}
+
+fn find_initial_state(
+    connector: &Connector,
+    nodes: &[DiscoveredNode],
+    newest_term: u64,
+) -> InitialState {
+    let answers = (nodes.iter()).filter_map(|node| Some((&node.address, node.info.as_ref().ok()?)));
+    let serving = answers.filter(|(_, info)| info.is_serving());
+    let retained_lsns =
+        (serving.clone()).filter_map(|(_, info)| info.get_u64("first_retained_lsn"));
+    let primary =
+        (serving.clone()).find(|(_, info)| info.is_primary() && info.get_log_term() == newest_term);
+    InitialState {
+        connector: connector.clone(),
+        lsn: find_initial_lsn(nodes),
+        first_retained_lsn: retained_lsns.min().unwrap_or(0),
+        serving_addresses: serving.map(|(address, _)| address.clone()).collect(),
+        primary_address: primary.map(|(address, _)| address.clone()),
+    }
 }
 
 fn find_initial_lsn(nodes: &[DiscoveredNode]) -> Option<u64> {

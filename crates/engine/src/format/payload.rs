@@ -193,6 +193,11 @@ pub struct CommitHeader<'a> {
 }
 
 impl<'a> CommitHeader<'a> {
+    /// Returns the LSN of the first frame of the transaction that commits at `commit_lsn`.
+    pub fn get_first_lsn(&self, commit_lsn: Lsn) -> Lsn {
+        (self.import.or(self.chunks)).map_or(commit_lsn, |chain| chain.first_lsn)
+    }
+
     /// An upper bound of the encoded length.
     const MAX_BYTES: usize = 256;
 

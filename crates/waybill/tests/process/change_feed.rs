@@ -524,9 +524,17 @@ fn tail_prints_what_commits_while_its_only_listed_node_is_silent() {
 /// Holds back the first request of `tail --once` for `address` while `commit` runs. Returns the
 /// results of both, or `None` if that request has timed out meanwhile.
 fn run_delayed_tail<T>(address: &str, commit: impl FnOnce() -> T) -> Option<(Output, T)> {
+    run_delayed_command("tail --once", address, commit)
+}
+
+fn run_delayed_command<T>(
+    command: &'static str,
+    address: &str,
+    commit: impl FnOnce() -> T,
+) -> Option<(Output, T)> {
     let listener = TcpListener::bind(generate_listen_address()).unwrap();
     let listed_address = listener.local_addr().unwrap().to_string();
-    let tail = std::thread::spawn(move || run_on_nodes("tail --once", &listed_address));
+    let tail = std::thread::spawn(move || run_on_nodes(command, &listed_address));
     let (first_client, _) = listener.accept().unwrap();
     let expected = commit();
     let address = address.to_owned();
@@ -601,7 +609,6 @@ fn tail_finds_the_commits_since_its_launch_before_a_jump() {
 }
 
 #[test]
-#[should_panic(expected = "tail has started elsewhere")]
 fn tail_finds_the_commits_since_its_launch_although_its_clock_is_ahead() {
     let directory = tempfile::tempdir().unwrap();
     let mut primary = Node::create_primary("");
@@ -618,7 +625,6 @@ fn tail_finds_the_commits_since_its_launch_although_its_clock_is_ahead() {
 }
 
 #[test]
-#[should_panic(expected = "tail has skipped a truncated import")]
 fn tail_fails_if_a_commit_since_its_launch_is_truncated() {
     // A truncation that is still in progress can make a run fail by chance.
     let mut run_count = 0;
@@ -626,10 +632,7 @@ fn tail_fails_if_a_commit_since_its_launch_is_truncated() {
         let primary = Node::create_primary("--log-retention 0");
         let mut connection = primary.connect();
         // The open import retains its log, so that little is left to do during the delay.
-        let import_id = connection.execute_for_number("IMPORT.BEGIN");
-        for part_index in 0..10 {
-            connection.add_import_part(import_id, part_index, 1000);
-        }
+        let import_id = stage_large_import(&mut connection);
         let result = run_delayed_tail(&primary.address, || {
             let lsn = connection.execute_for_number(&format!("COMMIT - IMPORT {import_id} 10"));
             connection.truncate_log_past(import_id + 1);
@@ -667,6 +670,125 @@ fn tail_does_not_search_truncated_log_beside_a_dead_node() {
     assert_contains(&output.stderr, "started at cursor");
     let has_failed_search = output.stderr.contains("cannot search the log");
     assert!(!has_failed_search, "{}", output.stderr);
+}
+
+/// Returns a primary without log retention whose clock is shifted by `offset_s`.
+fn create_shifted_primary(directory: &tempfile::TempDir, offset_s: i64) -> Node {
+    let mut primary = Node::create_primary("--log-retention 0");
+    primary.kill();
+    let offset_path = preload_clock_library(&mut primary, directory);
+    overwrite_bytes(&offset_path, 0, &offset_s.to_ne_bytes());
+    primary.start();
+    primary
+}
+
+/// Opens an import whose first frames are truncated once it has committed. Returns its id.
+fn stage_large_import(connection: &mut Connection) -> u64 {
+    let import_id = connection.execute_for_number("IMPORT.BEGIN");
+    for part_index in 0..10 {
+        connection.add_import_part(import_id, part_index, 1000);
+    }
+    import_id
+}
+
+/// Commits the import and truncates its first frame, without a later commit.
+fn commit_and_truncate_import(connection: &mut Connection, import_id: u64) -> u64 {
+    let lsn = connection.execute_for_number(&format!("COMMIT - IMPORT {import_id} 10"));
+    wait_until("the log is truncated", || {
+        connection.execute_for_number("DB.CHECKPOINT");
+        connection.get_info_number("first_retained_lsn") > import_id
+    });
+    lsn
+}
+
+#[test]
+fn tail_finds_the_commits_since_its_launch_on_a_follower_whose_primary_has_another_time() {
+    let directory = tempfile::tempdir().unwrap();
+    let primary = create_shifted_primary(&directory, -3600);
+    let follower = Node::create_follower(&primary.address);
+    wait_until("tail gets its first answer", || {
+        let result = run_delayed_command("tail --once --no-discovery", &follower.address, || {
+            let lsn = primary.connect().execute_for_number("COMMIT - PUT t a 0");
+            follower.assert_same_data(&primary);
+            lsn
+        });
+        result.is_some_and(|(output, lsn)| {
+            assert_contains(
+                &output.expect_status(0).stdout,
+                &format!("{{\"lsn\":{lsn},"),
+            );
+            true
+        })
+    });
+}
+
+#[test]
+fn tail_reports_only_a_truncated_commit_since_its_launch_whatever_the_clocks_say() {
+    for offset_s in [-3600, 0, 3600] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut primary = create_shifted_primary(&directory, offset_s);
+        let mut connection = primary.connect();
+        wait_until("tail gets its first answer", || {
+            let import_id = stage_large_import(&mut connection);
+            let commit = || commit_and_truncate_import(&mut connection, import_id);
+            run_delayed_tail(&primary.address, commit).is_some_and(|(output, lsn)| {
+                let expected = format!("the commit at LSN {lsn} followed the launch");
+                assert_contains(&output.expect_status(1).stderr, &expected);
+                true
+            })
+        });
+
+        wait_until("the database has been idle for 1 s", || {
+            let commit_time_us = connection.get_info_number("truncated_commit_time_us");
+            connection.get_info_number("primary_time_us") > commit_time_us + 1_000_000
+        });
+        let check_idle_start = |node: &Node| {
+            let output = run_on_nodes("tail --once --no-discovery", &node.address).expect_status(0);
+            assert_eq!(output.stdout, "");
+        };
+        check_idle_start(&primary);
+        wait_until("tail gets its first answer", || {
+            let result = run_delayed_tail(&primary.address.clone(), || {
+                primary.kill();
+                primary.start();
+            });
+            result.is_some_and(|(output, ())| {
+                assert_eq!(output.expect_status(0).stdout, "");
+                true
+            })
+        });
+        check_idle_start(&primary);
+        check_idle_start(&Node::create_follower(&primary.address));
+        wait_until("tail gets its first answer", || {
+            check_delayed_tail(&primary.address, || {
+                vec![primary.connect().execute_for_number("COMMIT - PUT t a 0")]
+            })
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "tail has only warned of a truncated import")]
+fn tail_fails_if_a_commit_since_its_launch_is_truncated_before_a_restart() {
+    wait_until("tail gets its first answer", || {
+        let mut primary = Node::create_primary("--log-retention 0");
+        let mut connection = primary.connect();
+        let import_id = stage_large_import(&mut connection);
+        let result = run_delayed_tail(&primary.address.clone(), || {
+            commit_and_truncate_import(&mut connection, import_id);
+            primary.kill();
+            primary.start();
+        });
+        result.is_some_and(|(output, ())| {
+            assert_contains(&output.stderr, "since the launch may be missing");
+            assert_eq!(
+                output.status,
+                Some(1),
+                "tail has only warned of a truncated import"
+            );
+            true
+        })
+    });
 }
 
 #[test]

@@ -64,8 +64,8 @@ pub async fn run(options: Options) -> Result<ExitCode> {
 
 async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Result<()> {
     let start_search = StartSearch::new();
-    let (client, initial_lsn, first_retained_lsn) = tokio::select! {
-        result = options.nodes.connect_with_initial_lsn() => result?,
+    let (client, initial_state) = tokio::select! {
+        result = options.nodes.connect_with_initial_state() => result?,
         _ = stop.wait_for(|&is_stopping| is_stopping) => return Ok(()),
     };
     let snapshot = client.open_snapshot().await?;
@@ -76,12 +76,12 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
     table_check?;
 
     // An applied LSN can be that of a frame which follows the newest commit.
-    let initial_lsn = initial_lsn.map_or(newest_lsn, |lsn| lsn.min(newest_lsn));
+    let initial_lsn = (initial_state.lsn).map_or(newest_lsn, |lsn| lsn.min(newest_lsn));
     let start = match options.after {
         Some(cursor) => cursor,
         None => tokio::select! {
-            lsn = start_search.find_start_lsn(&client, first_retained_lsn, initial_lsn) => {
-                Cursor::after_transaction(lsn)
+            lsn = start_search.find_start_lsn(&client, &initial_state, initial_lsn) => {
+                Cursor::after_transaction(lsn?)
             }
             _ = stop.wait_for(|&is_stopping| is_stopping) => return Ok(()),
         },
