@@ -57,6 +57,15 @@ pub struct Sources {
     pub connector: Connector,
 }
 
+impl Sources {
+    /// Appends `address` unless it is present.
+    pub fn append_address(&mut self, address: &str) {
+        if !self.addresses.iter().any(|other| other == address) {
+            self.addresses.push(address.to_owned());
+        }
+    }
+}
+
 fn is_corruption(error: &anyhow::Error) -> bool {
     (error.downcast_ref()).is_some_and(StorageError::is_corruption)
 }

@@ -29,6 +29,8 @@ pub struct RepairOptions {
     /// Repair a primary whose witness is lost, although nothing proves where its log ended, and
     /// give up damaged log before the checkpoint that no node has.
     pub accepts_data_loss: bool,
+    /// Also fetch from the followers that a primary has recorded, which do not name each other.
+    pub discovers_followers: bool,
 }
 
 /// The result of [`repair_node`].
@@ -145,12 +147,16 @@ pub async fn repair_node(
         "the witness is lost, so nothing proves where the primary's log ended; --accept-data-loss \
          keeps all frames that this node and the others have"
     );
+    let mut sources = sources.clone();
+    if is_primary && options.discovers_followers {
+        (node.get_follower_addresses()).for_each(|address| sources.append_address(address));
+    }
     let has_new_checkpoint = own_checkpoint.is_none();
     let min_durable = salvager.get_min_durable_position();
     let mut repair = Repair {
         required_position: min_durable.filter(|_| has_witness || has_new_checkpoint),
         file_system,
-        sources,
+        sources: &sources,
         node: &node,
         salvager,
         fetched_frame_count: 0,

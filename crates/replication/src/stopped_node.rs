@@ -116,6 +116,11 @@ impl StoppedNode {
         self.record.term
     }
 
+    /// Returns the addresses in the node's stored set of followers.
+    pub fn get_follower_addresses(&self) -> impl Iterator<Item = &str> {
+        (self.record.followers.peers.iter()).map(|peer| peer.address.as_str())
+    }
+
     /// Returns whether a follower of this node may run at `address`.
     pub fn may_have_follower_at(&self, address: &str) -> bool {
         !self.record.followers.peers.is_empty()

@@ -209,9 +209,7 @@ impl AddressOptions {
 fn append_sources(sender: &watch::Sender<Sources>, nodes: &[DiscoveredNode]) -> Option<String> {
     sender.send_modify(|sources| {
         for node in nodes {
-            if !sources.addresses.contains(&node.address) {
-                sources.addresses.push(node.address.clone());
-            }
+            sources.append_address(&node.address);
         }
     });
     let serving = (nodes.iter()).find(|node| node.info.as_ref().is_ok_and(Info::is_serving));

@@ -35,6 +35,7 @@ pub async fn run(options: Options) -> Result<ExitCode> {
     let settings = RepairOptions {
         reseeds: options.reseed,
         accepts_data_loss: options.accept_data_loss,
+        discovers_followers: options.nodes.is_discovery_enabled(),
     };
     let file_system: SharedFileSystem = Arc::new(OsFileSystem);
     let report = repair_node(&file_system, &options.data_directory, &sources, settings).await?;

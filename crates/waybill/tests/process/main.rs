@@ -21,6 +21,7 @@ mod outdated_disks;
 mod protocol;
 mod recovery;
 mod repair;
+mod repair_sources;
 mod rust_client;
 mod settings;
 mod stock_clients;
