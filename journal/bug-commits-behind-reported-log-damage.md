@@ -26,7 +26,7 @@ Replies are withheld, not refused: the commits in flight need that anyway, and o
 
 ## Followers
 
-A follower takes the same steps, but cannot abort an import. A synchronous one appends, and so acknowledges, nothing during the checkpoint. It cannot stop earlier: the checkpoint needs the segment's last frames to be committed and the primary's imports to end, and both can need its acknowledgements.
+A follower takes the same steps, but cannot abort an import. A synchronous one [counts as a copy of no commit](bug-damaged-voter-blocks-confirmation.md) during the checkpoint. That cannot start earlier: the checkpoint needs the segment's last frames to be committed and the primary's imports to end, and both can need its acknowledgements.
 
 If it restarts before then, it halts and does not vote, as if its disk had failed. The primary still has those commits. After a promotion, the epoch frame aborts the imports, and the node withholds replies like any primary.
 

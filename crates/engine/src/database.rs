@@ -326,7 +326,7 @@ impl Database {
         self.wake_stalled_apply();
     }
 
-    /// Returns whether memory, disk space and the state of the log allow another [`Self::append_frames`].
+    /// Returns whether memory and disk space allow another [`Self::append_frames`].
     pub fn has_append_capacity(&self) -> bool {
         // The quorum LSN arrives behind frames, so frames that wait for one must not stop
         // the stream. The primary's own budget bounds them.
@@ -334,7 +334,6 @@ impl Database {
             || self.get_applied_lsn() >= self.pipeline.gate.lock().get_limit();
         (self.has_pipeline_capacity() || is_waiting_for_quorum())
             && self.get_disk_level() < DiskLevel::Critical
-            && !(self.log_damage.is_checkpoint_pending() && self.is_sync_awaited())
     }
 
     /// Waits until [`Self::has_append_capacity`].

@@ -9,8 +9,8 @@
 //! 4. Maintenance rewrites a damaged header, because recovery reads those of all segments. If that
 //!    fails, it truncates the log through the segment.
 //!
-//! A primary withholds its replies from the report until step 4. A synchronous follower stops
-//! appending only during step 3's checkpoint: the earlier steps can need its acknowledgements.
+//! A primary withholds its replies from the report until step 4. A synchronous follower withholds
+//! its acknowledgements only during step 3's checkpoint: the earlier steps can need them.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -37,7 +37,7 @@ impl LogDamage {
         self.end_lsn.load(SeqCst)
     }
 
-    pub fn is_checkpoint_pending(&self) -> bool {
+    fn is_checkpoint_pending(&self) -> bool {
         self.scheduled_lsn.load(SeqCst) != 0
     }
 }
@@ -46,6 +46,11 @@ impl Database {
     /// Returns whether a restart would halt at damage that was reported in the log.
     pub fn has_required_log_damage(&self) -> bool {
         !self.log_damage.paths.lock().is_empty()
+    }
+
+    /// Returns whether this follower's log must not count as a copy of a new commit.
+    pub fn must_withhold_acknowledgements(&self) -> bool {
+        self.log_damage.is_checkpoint_pending() && self.is_sync_awaited()
     }
 
     /// Starts the steps if recovery would halt at the damaged file at `path`. May read the disk.
@@ -74,8 +79,6 @@ impl Database {
         let damage = &self.log_damage;
         if (1..=required_after).contains(&damage.scheduled_lsn.load(SeqCst)) {
             damage.scheduled_lsn.store(0, SeqCst);
-            // Wakes a follower's receiver, which waits for capacity.
-            self.applied_lsn.notify_subscribers();
         }
         let paths = damage.paths.lock().clone();
         let (mut max_end_lsn, mut result) = (0, Ok(()));

@@ -293,6 +293,7 @@ async fn run_connection(
                 is_disk_low: false,
                 downstream_backlog_bytes: 0,
                 followers_version: None,
+                withheld_lsn: None,
                                 }));
                             }
                             Some(message) = output.recv() => channel.output.push_message(&message),

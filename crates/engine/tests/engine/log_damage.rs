@@ -206,7 +206,7 @@ fn full_disk_withholds_the_reply_and_does_not_stop_the_node() {
 }
 
 #[test]
-fn synchronous_follower_appends_nothing_during_its_checkpoint_past_the_damage() {
+fn synchronous_follower_withholds_acknowledgements_during_its_checkpoint_past_the_damage() {
     let primary = Primary::create();
     let commit_lsn = primary.commit("COMMIT - PUT t a 0");
     let disk = create_disk();
@@ -225,9 +225,9 @@ fn synchronous_follower_appends_nothing_during_its_checkpoint_past_the_damage() 
     scrub_until_error(&primary, &follower);
 
     run_stages(&[Stage::Write, Stage::Maintain, Stage::Apply, Stage::Publish]);
-    assert!(!follower.has_append_capacity());
+    assert!(follower.must_withhold_acknowledgements());
     run_stages(&[Stage::Flush, Stage::Maintain]);
-    assert!(follower.has_append_capacity());
+    assert!(!follower.must_withhold_acknowledgements());
     let restarted = primary.open_follower(&disk.simulate_power_loss());
     assert_eq!(restarted.get_view().get_lsn(), commit_lsn);
 }

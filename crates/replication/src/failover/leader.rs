@@ -18,6 +18,7 @@ use super::handover::{Handover, ResignationCause};
 use super::lease::Lease;
 use super::lost_members::format_loss_advice;
 use super::proof::describe_absent_voters;
+use super::stalled_voters::{describe_paused_voters, describe_withholding_voters};
 use super::survey::{StartedCall, Survey};
 use super::voter::{check_jump_limit, get_log_rank};
 use super::{AdminCommand, AdminError, AdminReply, LoggedChange, QuorumTracker};
@@ -343,8 +344,11 @@ impl Leader {
         }
         let confirmed_time = self.tracker.as_ref()?.get_confirmed_time(now, None);
         let wait_time = confirmed_time.map_or(now - self.started_at, |time| time.get_age(now));
-        if wait_time < self.node.options.timings.election_timeout {
-            return None;
+        let timeout = self.node.options.timings.election_timeout;
+        let live = self.tracker.as_ref()?.list_live_followers(now, timeout);
+        let memberships = self.database.get_memberships();
+        if wait_time < timeout {
+            return describe_withholding_voters(&memberships.last()?.membership, &live);
         }
         if let Some(reason) = self.describe_blocked_change(now) {
             return Some(reason);
@@ -359,7 +363,7 @@ impl Leader {
                 format_loss_advice(&successors)
             ));
         }
-        let (memberships, own_peer) = (self.database.get_memberships(), self.node.get_peer());
+        let own_peer = self.node.get_peer();
         let answers = (self.followers.iter()).map(|follower| (&follower.peer, follower.process));
         let answers = answers.chain([(&own_peer, self.node.process)]);
         let absent = describe_absent_voters(&memberships, answers, &[], survey);
@@ -374,7 +378,8 @@ impl Leader {
                     newest.voters.len() - 1
                 )
             } else if self.database.is_synchronous() {
-                format!("commits wait for more voters {absent}")
+                let paused = describe_paused_voters(&memberships, &live, now, timeout);
+                format!("commits wait for more voters{paused} {absent}")
             } else {
                 format!(
                     "MAXLAG is refused until more voters answer, as they may have promoted another \

@@ -28,6 +28,7 @@ mod lost_members;
 mod proof;
 mod quorum;
 mod rejoin;
+mod stalled_voters;
 mod survey;
 mod sync_monitor;
 mod tracker;

@@ -9,7 +9,7 @@ use waybill_engine::{Database, LoggedMembership, Membership, NodeId, Peer};
 use waybill_wal::Lsn;
 
 use super::lease::Lease;
-use super::quorum::{Standing, find_quorum_value, find_standing};
+use super::quorum::{Standing, find_quorum_value, find_replicated_lsn, find_standing};
 use crate::protocol::{Process, Report, Timestamp};
 
 /// What the primary of one epoch knows about its followers. Shared by its senders.
@@ -390,9 +390,15 @@ impl QuorumTracker {
         {
             return;
         }
-        let lsn = self.find_reported_value(&memberships, progress, durable_lsn, |report| {
-            Some(report.durable_lsn.min(durable_lsn))
+        let mut lsn = self.find_reported_value(&memberships, progress, durable_lsn, |report| {
+            Some((report.withheld_lsn.unwrap_or(report.durable_lsn)).min(durable_lsn))
         });
+        let followers = progress.followers.values();
+        if (followers.clone()).any(|follower| follower.report.withheld_lsn.is_some()) {
+            let copies = followers.map(|other| (other.peer.node_id, other.report.durable_lsn));
+            let copies = copies.chain([(self.peer.node_id, durable_lsn)]);
+            lsn = lsn.min(find_replicated_lsn(&memberships, copies));
+        }
         // A frame of an earlier term can still be replaced, however many voters hold it, until a
         // frame of this term is committed after it.
         let lsn = lsn.filter(|&lsn| lsn >= self.first_lsn);
@@ -508,6 +514,7 @@ mod tests {
                 needs_frames: false,
                 is_disk_low: false,
                 downstream_backlog_bytes: 0,
+                withheld_lsn: None,
                 followers_version: None,
             };
             let follower = (&create_peer(index), create_process(index));

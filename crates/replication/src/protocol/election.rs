@@ -142,7 +142,7 @@ pub struct MemberState {
     pub is_trusted_copy: bool,
 }
 
-fn decode_trailing_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+pub(super) fn decode_trailing_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     deserializer: D,
 ) -> Result<T, D::Error> {
     Ok(T::deserialize(deserializer).unwrap_or_default())

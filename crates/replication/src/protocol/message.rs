@@ -22,6 +22,7 @@ use waybill_engine::Epoch;
 use waybill_wal::{DatabaseId, LogPosition, Lsn};
 
 use super::FollowerSet;
+use super::election::decode_trailing_field;
 use super::{Action, MemberState, Process};
 use crate::{NodeId, Peer, Role};
 
@@ -241,7 +242,7 @@ pub struct Heartbeat {
 pub struct Report {
     /// The follower's clock.
     pub sent_at: Timestamp,
-    /// The last frame that the follower's witness covers.
+    /// The last frame that the follower's witness covers, unless there is a `withheld_lsn`.
     pub durable_lsn: Lsn,
     /// The last frame that the follower has replayed.
     pub applied_lsn: Lsn,
@@ -262,6 +263,11 @@ pub struct Report {
     pub is_disk_low: bool,
     /// The longest backlog on any path below the follower; see [`crate::NodeState::get_backlog_bytes`].
     pub downstream_backlog_bytes: u64,
+    /// The last frame that its witness covers, while a restart would halt at damage before it. The
+    /// follower votes for no log without that frame, but is no copy of those after `durable_lsn`.
+    /// Earlier releases neither send nor read this field, which must end the message.
+    #[serde(deserialize_with = "decode_trailing_field")]
+    pub withheld_lsn: Option<Lsn>,
 }
 
 /// Describes a pinned checkpoint and the frames that stream alongside it.

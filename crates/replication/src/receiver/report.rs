@@ -67,10 +67,16 @@ impl Receiver {
         let offers_vote = database.is_some_and(|database| self.offers_vote(database));
         self.reported = (durable_lsn, self.get_heartbeat_time());
         self.reported_insufficient_lsn = database.and_then(Database::get_insufficient_lsn);
+        let applied_lsn = database.map_or(0, Database::get_applied_lsn);
+        let is_withheld = database.is_some_and(Database::must_withhold_acknowledgements);
         self.channel.output.push_message(&Message::Report(Report {
             sent_at: now.into(),
-            durable_lsn,
-            applied_lsn: database.map_or(0, Database::get_applied_lsn),
+            durable_lsn: match is_withheld {
+                true => durable_lsn.min(applied_lsn),
+                false => durable_lsn,
+            },
+            withheld_lsn: is_withheld.then_some(durable_lsn),
+            applied_lsn,
             heartbeat_time: self.reported.1,
             followers_version: self.followers_version,
             offers_vote,

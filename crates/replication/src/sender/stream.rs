@@ -96,7 +96,9 @@ impl Stream {
         now: Duration,
         mut report: Report,
     ) -> Result<(), Failure> {
-        report.durable_lsn = report.durable_lsn.min(self.cursor.get_position().lsn);
+        let sent_lsn = self.cursor.get_position().lsn;
+        report.durable_lsn = report.durable_lsn.min(sent_lsn);
+        report.withheld_lsn = report.withheld_lsn.map(|lsn| lsn.min(sent_lsn));
         if let Some(tracker) = &self.source.tracker {
             match tracker.record_report(now, sender_id, (&self.status.peer, self.process), report) {
                 ReportEffect::None => {}

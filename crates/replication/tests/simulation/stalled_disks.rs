@@ -118,3 +118,31 @@ fn follower_whose_supervisor_is_blocked_by_its_disk_confirms_a_restarted_primary
     cluster.restart_node(PRIMARY, None);
     assert_eq!(cluster.wait_for_primary(), PRIMARY);
 }
+
+#[test]
+fn primary_names_the_voter_that_cannot_append_the_confirmation_of_another() {
+    let mut cluster = create_cluster(2, 1);
+    cluster.machines[1].is_log_stalled = true;
+    cluster.wait_until(|cluster| {
+        cluster.log_command(&format!("COMMIT - {}", format_put("a", 1 << 20)));
+        cluster.run_for(Duration::from_millis(50));
+        !cluster.get_database(1).has_append_capacity()
+    });
+    cluster.wait_for_convergence(2);
+    let lsn = cluster.get_database(PRIMARY).get_applied_lsn();
+
+    cluster.restart_node(2, None);
+    cluster.wait_until(|cluster| cluster.get_database(2).get_appended_position().lsn > lsn);
+    cluster.log_command(&format!("COMMIT - {}", format_put("b", 10)));
+
+    cluster.run_for(Duration::from_secs(3));
+    assert_eq!(cluster.get_database(PRIMARY).get_applied_lsn(), lsn);
+    let progress = cluster.get_status(PRIMARY).progress.unwrap();
+    let expected = "as 1 cannot append; correct the fault that `health` reports there";
+    assert!(progress.contains(expected), "{progress}");
+    cluster.machines[1].is_log_stalled = false;
+    cluster.wait_until(|cluster| cluster.get_database(PRIMARY).get_applied_lsn() > lsn + 1);
+    for index in [1, 2] {
+        cluster.wait_for_convergence(index);
+    }
+}

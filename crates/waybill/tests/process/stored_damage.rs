@@ -1,7 +1,7 @@
 //! Damage that recovery does not read: the scrub, reads and streams must report it.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustix::process::Signal;
 use waybill_faultfs::generate_filler;
@@ -155,43 +155,64 @@ fn stopping_follower_receives_the_end_of_an_import_that_pins_damaged_log() {
     follower.assert_same_data(&primary);
 }
 
-/// Open bug: `journal/bug-damaged-voter-blocks-confirmation.md`.
-#[test]
-#[should_panic(expected = "two intact voters commit nothing")]
-fn voter_that_cannot_checkpoint_past_log_damage_blocks_no_commit_after_another_restarts() {
+/// Returns a primary with k = 1, a voter whose checkpoint past log damage fails, and an intact voter.
+fn start_cluster_with_damaged_voter() -> [Node; 3] {
     let arguments = format!("{NO_ELECTION} --scrub-interval 50ms");
-    let [primary, damaged, mut intact] = start_cluster::<3>(1, &arguments);
-    let mut client = primary.connect();
-    let directory = damaged.disk.get_data_directory();
-    std::fs::rename(directory.join("store"), directory.join("moved")).unwrap();
+    let [primary, damaged, intact] = start_cluster::<3>(1, &arguments);
+    rename_subdirectory(&damaged, "store", "moved");
     let path = damaged.disk.list_files("wal", ".wal").pop().unwrap();
     flip_bit(&path, 4096 + 10);
     damaged.wait_for_log_line("a restart would halt at this segment");
-    wait_until("the damaged voter has stopped appending", || {
-        let lsn = client.put_rows("a", 1);
-        let get_durable_lsn = || damaged.connect().get_info_number("durable_lsn");
-        let is_failing = (damaged.connect().execute("INFO")).contains("background work is failing");
-        is_failing && get_durable_lsn() + 100 < lsn
+    wait_until("the checkpoint has failed", || {
+        primary.connect().put_rows("a", 1);
+        (damaged.connect().execute("INFO")).contains("background work is failing")
     });
+    [primary, damaged, intact]
+}
 
-    let lsn = client.get_info_number("durable_lsn");
+fn rename_subdirectory(node: &Node, name: &str, new_name: &str) {
+    let directory = node.disk.get_data_directory();
+    std::fs::rename(directory.join(name), directory.join(new_name)).unwrap();
+}
+
+#[test]
+fn voter_that_cannot_checkpoint_past_log_damage_blocks_no_commit_after_another_restarts() {
+    let [primary, _damaged, mut intact] = start_cluster_with_damaged_voter();
+    let mut client = primary.connect();
+    let lsn = client.put_rows("earlier/", 100);
+
     intact.kill();
     intact.spawn();
-    wait_until("the restarted process is in the log", || {
-        client.get_info_number("durable_lsn") > lsn
+    wait_until("the restarted voter holds the frame that names it", || {
+        intact.connect().get_info("durable_lsn").parse().ok() > Some(lsn)
     });
+
+    client.put_rows("later/", 1);
+    intact.assert_same_data(&primary);
+}
+
+#[test]
+fn voter_that_cannot_checkpoint_past_log_damage_is_no_copy_of_a_commit() {
+    let [primary, mut damaged, mut intact] = start_cluster_with_damaged_voter();
+    intact.kill();
     let mut writer = primary.connect();
+    let lsn = writer.get_info_number("durable_lsn");
+
     writer.send(&["COMMIT - PUT t later 1 s x"]);
 
-    let deadline = Instant::now() + Duration::from_secs(10);
-    wait_until("the commit is answered", || {
-        assert!(
-            Instant::now() < deadline,
-            "two intact voters commit nothing"
-        );
-        writer.has_reply()
+    let expected = format!("damaged log on {}; correct the fault", damaged.address);
+    primary.wait_for_info("progress", &expected);
+    wait_until("the damaged voter holds the commit", || {
+        damaged.connect().get_info_number("durable_lsn") > lsn
     });
+    check_repeatedly(|| assert!(!writer.has_reply()));
+    rename_subdirectory(&damaged, "moved", "store");
     assert!(writer.receive().parse::<u64>().is_ok());
+    intact.start();
+    damaged.kill();
+    damaged.start();
+    damaged.assert_same_data(&primary);
+    assert_eq!(damaged.connect().count_rows("later"), 1);
 }
 
 #[test]

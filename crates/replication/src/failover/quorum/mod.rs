@@ -12,6 +12,7 @@
 use std::cmp::Reverse;
 
 use waybill_engine::{LoggedMembership, Membership, NodeId, Peer, ProcessId};
+use waybill_wal::Lsn;
 
 use super::lease::list_voting_followers;
 use crate::protocol::{FollowerSet, MemberState, Process, ReportedRole};
@@ -174,6 +175,21 @@ pub fn find_quorum_value<T: Ord + Copy>(
     let commit_size = newest.sync_follower_count + 1;
     let value = find_value(newest, commit_size, commit_size, &values)?;
     Some(limit.unwrap_or(value).min(value))
+}
+
+/// Returns the highest LSN that `k + 1` voters of the newest membership have reached in `copies`.
+pub fn find_replicated_lsn(
+    memberships: &[LoggedMembership],
+    copies: impl Iterator<Item = (NodeId, Lsn)> + Clone,
+) -> Option<Lsn> {
+    let newest = &memberships.last()?.membership;
+    let find_lsn = |voter: &Peer| {
+        let own_copies = (copies.clone()).filter(|&(node_id, _)| node_id == voter.node_id);
+        own_copies.map(|(_, lsn)| lsn).max()
+    };
+    let mut lsns: Vec<Lsn> = newest.voters.iter().filter_map(find_lsn).collect();
+    lsns.sort_unstable_by_key(|&lsn| Reverse(lsn));
+    lsns.get(newest.sync_follower_count).copied()
 }
 
 /// Returns whether the voters that satisfy `is_present` could commit with confirmed processes.
