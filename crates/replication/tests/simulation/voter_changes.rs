@@ -211,6 +211,7 @@ fn assert_only_earlier_voter_becomes_writable(cluster: &mut Cluster, other_index
     assert!(!cluster.get_database(ABSENT_VOTER).is_synchronous());
     (cluster.run_admin_command(ABSENT_VOTER, FORCE_PROMOTE)).unwrap();
     cluster.run_for(SETTLING_TIME);
+    assert!(cluster.get_node(ABSENT_VOTER).get_writable().is_ok());
     for &index in other_indexes {
         let is_writable = cluster.get_node(index).get_writable().is_ok();
         assert!(!is_writable, "two primaries accept writes");
@@ -249,12 +250,7 @@ fn successor_of_a_pending_rise_inherits_the_voter_sets_of_the_old_primary() {
 
 #[test]
 fn successor_without_a_vote_waits_until_most_followers_hold_a_pending_rise() {
-    let mut cluster = create_cluster(1, 0);
-    let spare = cluster.start_follower(PRIMARY);
-    cluster.machines[spare].options.declines_vote = true;
-    cluster.restart_node(spare, None);
-    cluster.wait_for_convergence(spare);
-    cluster.run_for(SETTLING_TIME);
+    let (mut cluster, spare) = create_cluster_with_spare();
     let enrolled = log_enrollment_and_rise(&mut cluster);
     // No follower enrolls while the rise is pending.
     cluster.machines[spare].options.declines_vote = false;
@@ -273,20 +269,31 @@ fn successor_without_a_vote_waits_until_most_followers_hold_a_pending_rise() {
     assert_only_earlier_voter_becomes_writable(&mut cluster, &[PRIMARY, spare, enrolled]);
 }
 
-/// Open bug: `journal/bug-successor-forgets-earlier-voters.md`.
-#[test]
-#[should_panic(expected = "two primaries accept writes")]
-fn second_successor_of_a_pending_rise_waits_for_the_earlier_voters() {
+/// Returns a cluster with one voting follower, and the index of a follower that declines the vote.
+fn create_cluster_with_spare() -> (Cluster, usize) {
     let mut cluster = create_cluster(1, 0);
     let spare = cluster.start_follower(PRIMARY);
     cluster.machines[spare].options.declines_vote = true;
     cluster.restart_node(spare, None);
     cluster.wait_for_convergence(spare);
     cluster.run_for(SETTLING_TIME);
+    (cluster, spare)
+}
+
+/// Promotes a node without a vote during an enrollment and a rise of k. Returns its index and that
+/// of the enrolled voter.
+fn promote_spare_during_rise() -> (Cluster, usize, usize) {
+    let (mut cluster, spare) = create_cluster_with_spare();
     let enrolled = log_enrollment_and_rise(&mut cluster);
     let _reply = cluster.get_node(spare).submit_command(FORCE_PROMOTE);
     cluster.wait_until(|cluster| cluster.get_status(spare).role == Role::Primary);
     cluster.run_for(SETTLING_TIME);
+    (cluster, spare, enrolled)
+}
+
+#[test]
+fn second_successor_of_a_pending_rise_waits_for_the_earlier_voters() {
+    let (mut cluster, spare, enrolled) = promote_spare_during_rise();
     cluster.machines[spare].is_frozen = true;
     cluster.machines[spare].is_listening = false;
     let is_primary = |cluster: &Cluster, index| cluster.get_status(index).role == Role::Primary;
@@ -294,6 +301,26 @@ fn second_successor_of_a_pending_rise_waits_for_the_earlier_voters() {
     cluster.machines[spare].is_listening = true;
     cluster.machines[spare].is_frozen = false;
     assert_only_earlier_voter_becomes_writable(&mut cluster, &[PRIMARY, spare, enrolled]);
+}
+
+#[test]
+fn old_primary_is_a_voter_again_once_the_earlier_voter_returns_or_is_lost() {
+    for is_lost in [false, true] {
+        let (mut cluster, spare, _) = promote_spare_during_rise();
+        if is_lost {
+            cluster.crash_node(ABSENT_VOTER);
+            cluster.run_for(SETTLING_TIME);
+            cluster.declare_lost(spare, ABSENT_VOTER);
+        } else {
+            cluster.set_reachable(ABSENT_VOTER, true);
+        }
+        assert_eq!(cluster.wait_for_primary(), spare);
+        let node_id = cluster.get_status(PRIMARY).node_id;
+        cluster.wait_until(|cluster| {
+            let membership = cluster.get_status(spare).membership.unwrap();
+            membership.find_voter(node_id).is_some()
+        });
+    }
 }
 
 #[test]
@@ -496,15 +523,13 @@ fn restarted_primary_remembers_a_lost_voter() {
     cluster.wait_until(|cluster| get_primary_lag(cluster).is_zero());
 }
 
-/// Promotes a node by force during an enrollment that `ABSENT_VOTER` does not receive, and then
-/// promotes `ABSENT_VOTER` in a partition.
-fn assert_successor_of_an_enrollment_has_lag(is_winner_voter: bool, has_vote_of_primary: bool) {
-    let mut cluster = create_cluster(1, 0);
-    let spare = cluster.start_follower(PRIMARY);
-    cluster.machines[spare].options.declines_vote = true;
-    cluster.restart_node(spare, None);
-    cluster.wait_for_convergence(spare);
-    cluster.run_for(SETTLING_TIME);
+/// Promotes a node by force during an enrollment that `ABSENT_VOTER` does not receive. Returns its
+/// index and that of the enrolled voter.
+fn promote_during_enrollment(
+    is_winner_voter: bool,
+    has_vote_of_primary: bool,
+) -> (Cluster, usize, usize) {
+    let (mut cluster, spare) = create_cluster_with_spare();
     // It answers calls, but receives no frames.
     cluster.machines[ABSENT_VOTER].link.is_silent = true;
     let enrolled = cluster.start_follower(PRIMARY);
@@ -527,6 +552,16 @@ fn assert_successor_of_an_enrollment_has_lag(is_winner_voter: bool, has_vote_of_
         cluster.machines[ABSENT_VOTER].is_listening = true;
     }
     cluster.wait_until(|cluster| cluster.get_status(winner).role == Role::Primary);
+    (cluster, winner, enrolled)
+}
+
+fn assert_successor_of_an_enrollment_has_lag(is_winner_voter: bool, has_vote_of_primary: bool) {
+    let (mut cluster, winner, _) = promote_during_enrollment(is_winner_voter, has_vote_of_primary);
+    assert_only_earlier_voter_has_no_lag(&mut cluster, winner);
+}
+
+/// Promotes `ABSENT_VOTER` in a partition from the primary at the index `winner`.
+fn assert_only_earlier_voter_has_no_lag(cluster: &mut Cluster, winner: usize) {
     cluster.set_reachable(ABSENT_VOTER, false);
     cluster.run_for(SETTLING_TIME);
     (cluster.run_admin_command(ABSENT_VOTER, FORCE_PROMOTE)).unwrap();
@@ -562,4 +597,14 @@ fn successor_of_an_enrollment_inherits_the_voter_sets_of_the_old_primary() {
     for is_winner_voter in [true, false] {
         assert_successor_of_an_enrollment_has_lag(is_winner_voter, true);
     }
+}
+
+#[test]
+fn second_successor_of_an_enrollment_waits_for_the_earlier_voters() {
+    let (mut cluster, spare, enrolled) = promote_during_enrollment(false, true);
+    cluster.run_for(SETTLING_TIME);
+    cluster.crash_node(spare);
+    let _reply = cluster.get_node(enrolled).submit_command(FORCE_PROMOTE);
+    cluster.wait_until(|cluster| cluster.get_status(enrolled).role == Role::Primary);
+    assert_only_earlier_voter_has_no_lag(&mut cluster, enrolled);
 }

@@ -137,6 +137,12 @@ impl Campaign {
         // An asynchronous primary that has not voted may still be running.
         let deposed_id =
             old_primary_id.filter(|&node_id| plan.jump_lsn.is_some() && !support.includes(node_id));
+        let inherits_voter_sets = match database.is_synchronous() {
+            true => !is_oldest_membership_committed(database),
+            false => support.may_have_uncovered_change(membership.primary_id),
+        };
+        let is_new_voter = (support.memberships.last())
+            .is_some_and(|last| last.membership.find_voter(membership.primary_id).is_none());
         let mut discards_uncommitted_frames = false;
         match &plan.proof {
             Proof::Unanimous(node_ids) => {
@@ -147,14 +153,15 @@ impl Campaign {
                     database.advance_quorum_lsn(state.applied_lsn.min(end_lsn.unwrap_or(0)));
                 }
             }
+            // The followers must stay the same while a change is pending: the next winner may know only
+            // them, and assumes that they differ from the earlier ones by one voter.
+            _ if is_new_voter && inherits_voter_sets => {
+                (membership.voters).retain(|peer| Some(peer.node_id) != old_primary_id);
+            }
             _ if plan.keeps_old_primary => {}
             // It enrolls again if it returns. Until then, no commit or lease of its successor needs it.
             _ => (membership.voters).retain(|peer| Some(peer.node_id) != deposed_id),
         }
-        let inherits_voter_sets = match database.is_synchronous() {
-            true => !is_oldest_membership_committed(database),
-            false => support.may_have_uncovered_change(membership.primary_id),
-        };
         let voter_sets = match plan.proof {
             Proof::Unanimous(_) => Vec::new(),
             _ if !inherits_voter_sets => Vec::new(),
