@@ -12,11 +12,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use waybill_engine::{Database, LoggedMembership, Membership};
+use waybill_wal::Lsn;
 
 use crate::failover::{format_loss_advice, has_committing_set};
 use crate::node_file::NodeRecord;
 use crate::node_state::Phase;
-use crate::protocol::{CloseReason, FollowerSet, MemberState, Process, find_epoch_end};
+use crate::protocol::{
+    CloseReason, FollowerSet, MemberState, Process, ReportedRole, find_epoch_end,
+};
 use crate::{NodeId, NodeState, Peer};
 
 const OVERRIDE_ADVICE: &str =
@@ -41,6 +44,8 @@ pub(crate) struct StartupCheck {
     /// The address in the log, if it is not the node's, until it is certain that the original of
     /// a cloned disk is not paused there.
     previous_address: Option<String>,
+    /// `previous_address` again, to be asked after the last report: the original may start later.
+    unchecked_address: Option<String>,
     /// The address of the new upstream, until that node has answered.
     new_upstream: Option<String>,
     /// The follower that is ahead of this copied directory, and the verdict on it, until a call to
@@ -188,6 +193,13 @@ impl StartupCheck {
     }
 }
 
+/// Returns whether the log of `state` is a prefix of that of `database`.
+fn has_log_prefix(state: &MemberState, database: &Database) -> bool {
+    let end_lsn = find_epoch_end(&database.get_epochs(), state.epoch_id)
+        .map(|end_lsn| end_lsn.min(database.get_appended_position().lsn));
+    state.log.is_some_and(|log| Some(log.lsn) <= end_lsn)
+}
+
 /// Format version 1 lists every node that has ever followed. Its voters are the current ones, and
 /// report any later set.
 fn list_retired_ids(record: &NodeRecord, membership: Option<&Membership>) -> Vec<NodeId> {
@@ -206,6 +218,9 @@ impl NodeState {
     /// Returns the followers that have reported, once a recovered primary may start its epoch.
     pub(crate) fn finish_startup_check(&self, now: Duration) -> Option<Vec<(Peer, Process)>> {
         let (followers, reports) = self.update_startup_check(|check| {
+            if check.has_passed(now) && check.unchecked_address.is_some() {
+                check.previous_address = check.unchecked_address.take();
+            }
             let reports =
                 (check.reports.values()).map(|(peer, process, _)| (peer.clone(), *process));
             (check.has_passed(now)).then(|| (check.followers.clone(), reports.collect::<Vec<_>>()))
@@ -252,6 +267,8 @@ impl NodeState {
         let logged = membership.and_then(|membership| membership.find_voter(record.node_id));
         let retired_ids = list_retired_ids(&record, membership);
         let has_followers = record.followers.peers.len() > retired_ids.len();
+        let previous_address = (logged.map(|peer| peer.address.clone()))
+            .filter(|address| has_followers && *address != self.options.advertise_address);
         StartupCheck {
             node_id: record.node_id,
             followers: record.followers.clone(),
@@ -262,8 +279,8 @@ impl NodeState {
             earliest_end_time: now + timings.fallback_delay * u32::from(logged.is_some()),
             is_unconfirmed_copy: record.may_be_outdated
                 && !(has_followers && record.has_refused_service),
-            previous_address: (logged.map(|peer| peer.address.clone()))
-                .filter(|address| has_followers && *address != self.options.advertise_address),
+            unchecked_address: previous_address.clone(),
+            previous_address,
             new_upstream: self.get_new_upstream(&record).map(str::to_owned),
             pending_refusal: None,
             deadline: self.process.is_trusted.then_some(deadline),
@@ -274,15 +291,41 @@ impl NodeState {
     /// Takes the answer to [`Action::ConfirmPosition`](crate::protocol::Action::ConfirmPosition) as
     /// a report, if the follower's log is a prefix of that of `database`.
     pub(crate) fn record_startup_answer(&self, database: &Database, state: &MemberState) {
-        let end_lsn = find_epoch_end(&database.get_epochs(), state.epoch_id)
-            .map(|end_lsn| end_lsn.min(database.get_appended_position().lsn));
+        let is_prefix = has_log_prefix(state, database);
         self.update_startup_check(|check| check.adopt_followers(&state.followers));
         // A live primary is another process on this node's disk.
-        if state.log.is_some_and(|log| Some(log.lsn) <= end_lsn) && !state.has_live_primary {
+        if is_prefix && !state.has_live_primary {
             self.update_startup_check(|check| {
                 check.record_report(&state.peer, state.process, &state.followers);
             });
         }
+    }
+
+    /// Returns whether `state` may follow a clone or the original of this primary, which has passed
+    /// the check too. Such an answer must not extend the lease. Halts the primary if that is certain.
+    pub(crate) fn detect_cloned_primary(&self, state: &MemberState) -> bool {
+        let term = self
+            .shared
+            .lock()
+            .tracker
+            .as_ref()
+            .map(|tracker| tracker.term);
+        let (Some(term), Some(database)) = (term, self.get_database()) else {
+            return false;
+        };
+        if state.role != ReportedRole::Follower || state.log.is_none_or(|log| log.term != term) {
+            return false;
+        }
+        let is_forked = !has_log_prefix(state, &database);
+        let follows_node_id = (state.followers.primary_id, state.followers.term)
+            == (Some(self.get_record().node_id), term);
+        if is_forked && state.has_live_primary && follows_node_id {
+            let reason = format!("it follows another process with this node id in term {term}");
+            self.refuse_service(term, &state.peer, &reason);
+        }
+        let has_ended_epoch =
+            find_epoch_end(&database.get_epochs(), state.epoch_id) != Some(Lsn::MAX);
+        is_forked || (state.has_live_primary && has_ended_epoch)
     }
 
     /// Records that no other process of this node is the primary at `address`.

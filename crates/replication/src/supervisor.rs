@@ -22,6 +22,14 @@ use crate::{
     SeedJobResult,
 };
 
+/// The errors of a call that do not show whether a process listens at its address.
+const UNREACHABLE_ERROR_KINDS: [io::ErrorKind; 4] = [
+    io::ErrorKind::TimedOut,
+    io::ErrorKind::HostUnreachable,
+    io::ErrorKind::NetworkUnreachable,
+    io::ErrorKind::NetworkDown,
+];
+
 const FILE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What the caller of [`Supervisor::poll`] must do before it polls again.
@@ -147,7 +155,7 @@ impl Supervisor {
     }
 
     /// Takes the result of a [`SupervisorStep::StartCall`]. The error of a call that got neither an
-    /// answer nor a refusal must have the kind [`io::ErrorKind::TimedOut`].
+    /// answer nor a refusal must have one of the `UNREACHABLE_ERROR_KINDS`.
     pub fn finish_call(&mut self, now: Duration, id: CallId, result: io::Result<Message>) {
         match id {
             CallId::Probe => {
@@ -168,7 +176,7 @@ impl Supervisor {
                         self.is_twin(state) && state.role != ReportedRole::Follower
                     }
                     Ok(_) => false,
-                    Err(error) => error.kind() == io::ErrorKind::TimedOut,
+                    Err(error) => UNREACHABLE_ERROR_KINDS.contains(&error.kind()),
                 };
                 if !may_be_original {
                     self.node.record_vacant_address(&call.address);
@@ -303,6 +311,9 @@ impl Supervisor {
             self.node.record_last_answer(state);
             return self.node.advance_quorum_lsn_from_peer(state);
         };
+        if self.node.detect_cloned_primary(state) {
+            return;
+        }
         leader.handle_answer(now, call, state);
         if state.role == ReportedRole::Follower || state.term < self.node.get_record().term {
             self.node.adopt_new_upstream();

@@ -33,6 +33,8 @@ pub struct Machine {
     pub is_log_stalled: bool,
     /// Whether the supervisor is not polled, as when a sync of the node file hangs.
     pub is_supervisor_stalled: bool,
+    /// The error of a call from this machine that opens no connection.
+    pub call_error_kind: io::ErrorKind,
     pub state: Option<Arc<NodeState>>,
     clock: Arc<VirtualClock>,
     supervisor: Option<Supervisor>,
@@ -107,6 +109,7 @@ impl Machine {
             is_frozen: false,
             is_log_stalled: false,
             is_supervisor_stalled: false,
+            call_error_kind: io::ErrorKind::ConnectionRefused,
             state: None,
             clock: Arc::new(VirtualClock {
                 elapsed_us,
@@ -230,11 +233,7 @@ impl Machine {
                 SupervisorStep::StartJob(job) => self.jobs.push_back(job),
                 SupervisorStep::StartCall(call) => match connect(call.address.clone()) {
                     Some(connection) => self.calls.push((call, connection)),
-                    None => supervisor.finish_call(
-                        now,
-                        call.id,
-                        Err(io::ErrorKind::ConnectionRefused.into()),
-                    ),
+                    None => supervisor.finish_call(now, call.id, Err(self.call_error_kind.into())),
                 },
             }
         }

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod cascading;
+mod cloned_primaries;
 mod cluster;
 mod directories;
 mod failover;

@@ -1,0 +1,104 @@
+//! A clone of an asynchronous primary's disk must not lead the term beside its original.
+
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use waybill_replication::{Role, State};
+
+use crate::cluster::{Cluster, PRIMARY};
+use crate::failover::create_cluster;
+
+const SETTLING_TIME: Duration = Duration::from_secs(3);
+const FOLLOWERS: [usize; 2] = [1, 2];
+
+/// Returns a cluster, and the index of a stopped clone of its primary.
+fn create_cluster_with_clone() -> (Cluster, usize) {
+    let mut cluster = create_cluster(FOLLOWERS.len(), 0);
+    cluster.run_for(SETTLING_TIME);
+    let disk = cluster.machines[PRIMARY].disk.clone_disk();
+    let clone = cluster.add_machine(disk, None);
+    (cluster, clone)
+}
+
+fn is_writable(cluster: &Cluster, index: usize) -> bool {
+    cluster.get_node(index).get_writable().is_ok()
+}
+
+#[test]
+fn clone_that_starts_before_its_original_follows_it() {
+    let (mut cluster, clone) = create_cluster_with_clone();
+    (PRIMARY..clone).for_each(|index| cluster.crash_node(index));
+    for index in [clone, PRIMARY] {
+        cluster.start_node(index).unwrap();
+        cluster.run_for(SETTLING_TIME);
+    }
+    // The followers answer the clone first.
+    cluster.machines[PRIMARY].is_frozen = true;
+    (FOLLOWERS.into_iter()).for_each(|index| cluster.start_node(index).unwrap());
+    cluster.run_for(SETTLING_TIME);
+    assert!(!is_writable(&cluster, clone));
+
+    cluster.machines[PRIMARY].is_frozen = false;
+    cluster.wait_until(|cluster| cluster.get_status(clone).role == Role::Follower);
+    assert_eq!(cluster.wait_for_primary(), PRIMARY);
+}
+
+#[test]
+fn clone_waits_for_an_unreachable_original() {
+    for error_kind in [ErrorKind::HostUnreachable, ErrorKind::NetworkUnreachable] {
+        let (mut cluster, clone) = create_cluster_with_clone();
+        cluster.set_reachable(PRIMARY, false);
+        cluster.machines[clone].call_error_kind = error_kind;
+        cluster.start_node(clone).unwrap();
+        cluster.run_for(SETTLING_TIME);
+        cluster.assert_node_waits(clone, "the previous address");
+
+        cluster.set_reachable(PRIMARY, true);
+        cluster.wait_until(|cluster| cluster.get_status(clone).role == Role::Follower);
+        assert_eq!(cluster.wait_for_primary(), PRIMARY);
+    }
+}
+
+#[test]
+fn original_halts_once_its_voters_follow_its_clone() {
+    let (mut cluster, clone) = create_cluster_with_clone();
+    // Its address refuses connections, as behind a firewall.
+    cluster.set_reachable(PRIMARY, false);
+    cluster.start_node(clone).unwrap();
+    cluster.wait_for_state(clone, State::Serving);
+    cluster.run_for(SETTLING_TIME);
+    cluster.set_reachable(PRIMARY, true);
+    cluster.run_for(SETTLING_TIME);
+    assert_eq!(cluster.get_status(PRIMARY).state, State::Halted);
+    assert!(is_writable(&cluster, clone));
+}
+
+/// Starts a clone with the address of the primary during a pause of the latter. Returns its index.
+fn start_clone_during_pause() -> (Cluster, usize) {
+    let (mut cluster, clone) = create_cluster_with_clone();
+    cluster.machines[clone].options.advertise_address = PRIMARY.to_string();
+    cluster.machines[PRIMARY].is_frozen = true;
+    cluster.start_node(clone).unwrap();
+    cluster.run_for(SETTLING_TIME);
+    cluster.machines[PRIMARY].is_frozen = false;
+    cluster.run_for(2 * SETTLING_TIME);
+    (cluster, clone)
+}
+
+#[test]
+fn clone_has_no_lease_and_halts_if_its_voters_follow_its_original() {
+    let (mut cluster, clone) = start_clone_during_pause();
+    assert!(cluster.get_status(clone).lag > SETTLING_TIME);
+    cluster.commit_rows("original", 1, 10);
+    cluster.wait_for_state(clone, State::Halted);
+    assert!(is_writable(&cluster, PRIMARY));
+}
+
+/// Open bug: `journal/bug-clone-leads-beside-original.md`.
+#[test]
+#[should_panic(expected = "two primaries accept writes")]
+fn clone_with_the_address_of_its_paused_original_accepts_no_write() {
+    let (cluster, clone) = start_clone_during_pause();
+    assert!(is_writable(&cluster, PRIMARY));
+    assert!(!is_writable(&cluster, clone), "two primaries accept writes");
+}
