@@ -170,13 +170,15 @@ impl Supervisor {
             }
             CallId::Survey(call_number) => {
                 let call = self.survey.record_result(now, call_number, &result);
+                let is_unreachable = (result.as_ref())
+                    .is_err_and(|error| UNREACHABLE_ERROR_KINDS.contains(&error.kind()));
+                self.node.record_reachability(&call.address, is_unreachable);
                 let may_be_original = match &result {
                     Ok(Message::Response(state)) => {
                         self.handle_answer(now, &call, state);
                         self.is_twin(state) && state.role != ReportedRole::Follower
                     }
-                    Ok(_) => false,
-                    Err(error) => UNREACHABLE_ERROR_KINDS.contains(&error.kind()),
+                    _ => is_unreachable,
                 };
                 if !may_be_original {
                     self.node.record_vacant_address(&call.address);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use waybill_replication::{Role, State};
 
 use crate::cluster::{Cluster, PRIMARY};
-use crate::failover::create_cluster;
+use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster};
 
 const SETTLING_TIME: Duration = Duration::from_secs(3);
 const FOLLOWERS: [usize; 2] = [1, 2];
@@ -101,4 +101,29 @@ fn clone_with_the_address_of_its_paused_original_accepts_no_write() {
     let (cluster, clone) = start_clone_during_pause();
     assert!(is_writable(&cluster, PRIMARY));
     assert!(!is_writable(&cluster, clone), "two primaries accept writes");
+}
+
+#[test]
+fn clone_that_runs_as_a_follower_proves_no_promotion_lossless_for_an_unreachable_original() {
+    for is_clone_candidate in [false, true] {
+        let mut cluster = create_cluster(FOLLOWERS.len(), 0);
+        cluster.run_for(SETTLING_TIME);
+        let disk = cluster.machines[PRIMARY].disk.clone_disk();
+        let clone = cluster.add_machine(disk, Some(PRIMARY));
+        let candidate = if is_clone_candidate {
+            clone
+        } else {
+            FOLLOWERS[0]
+        };
+        cluster.machines[candidate].call_error_kind = ErrorKind::TimedOut;
+        cluster.set_reachable(PRIMARY, false);
+        cluster.commit_rows("acknowledged", 1, 10);
+        cluster.start_node(clone).unwrap();
+        cluster.run_for(SETTLING_TIME);
+
+        let error = cluster.run_admin_command(candidate, PROMOTE).unwrap_err();
+        assert!(error.to_string().contains("may be a clone"), "{error}");
+        let change = cluster.run_admin_command(candidate, FORCE_PROMOTE).unwrap();
+        assert!(change.may_lose_commits);
+    }
 }

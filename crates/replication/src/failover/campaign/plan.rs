@@ -160,7 +160,9 @@ impl Campaign {
         }
         (self.node.check_later_commits(answers, &supporters)).map_err(AttemptError::Final)?;
         let proof = choose_proof(&support, options).map_err(AttemptError::Final)?;
-        let lacks_known_commits = match self.node.check_last_answers(&supporters) {
+        let commit_check = (self.node.check_last_answers(&supporters))
+            .and_then(|()| self.node.check_moved_primary(&supporters));
+        let lacks_known_commits = match commit_check {
             Err(reason) if !options.accepts_data_loss => return Err(AttemptError::Final(reason)),
             result => result.is_err(),
         };
