@@ -4,8 +4,8 @@
 //! it does not know. Only their answers show that it is old, and any one survey can lack those.
 
 use super::Survey;
-use crate::NodeState;
 use crate::protocol::MemberState;
+use crate::{NodeState, Peer};
 
 impl NodeState {
     pub(crate) fn record_last_answer(&self, state: &MemberState) {
@@ -13,39 +13,47 @@ impl NodeState {
     }
 
     pub(crate) fn record_reachability(&self, address: &str, is_unreachable: bool) {
-        let addresses = &mut self.shared.lock().unreachable_addresses;
+        let addresses = &mut self.shared.lock().reachable_addresses;
         match is_unreachable {
-            true => addresses.insert(address.to_owned()),
-            false => addresses.remove(address),
+            true => addresses.remove(address),
+            false => addresses.insert(address.to_owned()),
         };
     }
 
-    /// Fails if only another process at another address supports a promotion for the asynchronous
-    /// primary, which may still acknowledge commits at its logged address.
+    /// Fails if one of `supporters` has the node id of an asynchronous primary or of a later
+    /// candidate, whose own process may still acknowledge commits at another address.
     pub(super) fn check_moved_primary(&self, supporters: &[&MemberState]) -> Result<(), String> {
         let shared = self.shared.lock();
         let Some(membership) = shared.get_membership().filter(|_| !shared.is_synchronous()) else {
             return Ok(());
         };
-        let logged = (membership.find_voter(membership.primary_id))
-            .filter(|peer| shared.unreachable_addresses.contains(&peer.address));
-        let Some(logged) = logged else {
-            return Ok(());
-        };
-        let may_be_clone = |state: &&&MemberState| {
-            state.peer.node_id == logged.node_id
-                && state.peer.address != logged.address
-                && !state.process.is_trusted
-                && membership.process_ids.get(&logged.node_id) != Some(&state.process.id)
-        };
-        supporters.iter().find(may_be_clone).map_or(Ok(()), |state| {
-            Err(format!(
-                "{} may be a clone of the primary, whose address {} neither answers nor refuses \
-                 connections; pass --accept-data-loss, or restart it with --trust-copied-directory \
-                 if its data directory is current",
-                state.peer.address, logged.address
-            ))
-        })
+        let best_log = supporters.iter().filter_map(|state| state.log).max();
+        let candidates = (supporters.iter().flat_map(|state| &state.votes))
+            .filter(|vote| best_log.is_some_and(|log| vote.term > log.term))
+            .map(|vote| (&vote.candidate, Some(&vote.process_id)));
+        let primary = (membership.find_voter(membership.primary_id))
+            .map(|peer| (peer, membership.process_ids.get(&peer.node_id)));
+        for (Peer { node_id, address }, process_id) in candidates.chain(primary) {
+            let may_be_clone = |state: &&&MemberState| {
+                state.peer.node_id == *node_id
+                    && !state.process.is_trusted
+                    && process_id != Some(&state.process.id)
+            };
+            if !shared.reachable_addresses.contains(address)
+                && supporters
+                    .iter()
+                    .all(|state| state.peer.address != *address)
+                && let Some(state) = supporters.iter().find(may_be_clone)
+            {
+                return Err(format!(
+                    "{} may be a clone of the primary at {address}, which neither answers nor \
+                     refuses connections; pass --accept-data-loss, or restart the former with \
+                     --trust-copied-directory if its data directory is current",
+                    state.peer.address
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// As [`Self::check_later_commits`], for the last answers of all nodes that are not declared lost.

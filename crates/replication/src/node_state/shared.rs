@@ -68,8 +68,8 @@ pub(crate) struct Shared {
     pub caller_addresses: BTreeSet<String>,
     /// The last answer of each node to this follower since then.
     pub last_answers: BTreeMap<NodeId, MemberState>,
-    /// The addresses whose last call got neither an answer nor a refusal.
-    pub unreachable_addresses: BTreeSet<String>,
+    /// The addresses whose last call got an answer or a refusal.
+    pub reachable_addresses: BTreeSet<String>,
     pub lag: LagTracker,
     /// The lag behind an asynchronous primary whose lease has expired.
     pub unconfirmed_lag: LagTracker,
@@ -159,7 +159,7 @@ impl Shared {
             lost_ids: Vec::new(),
             caller_addresses: BTreeSet::new(),
             last_answers: BTreeMap::new(),
-            unreachable_addresses: BTreeSet::new(),
+            reachable_addresses: BTreeSet::new(),
             lag: LagTracker::default(),
             unconfirmed_lag: LagTracker::default(),
             upstream_address: None,

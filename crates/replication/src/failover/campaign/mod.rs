@@ -292,13 +292,7 @@ impl Campaign {
             Stage::Settling(plan, _) if own.term >= plan.term => {
                 return Err(report_competing_candidate(own.term));
             }
-            Stage::Settling(plan, _)
-                if !plan.proof.is_met_by(
-                    &database,
-                    &plan.supporters.iter().collect::<Vec<_>>(),
-                    &plan.lost_ids,
-                ) =>
-            {
+            Stage::Settling(plan, _) if !plan.is_valid(&self.node, &database) => {
                 return Err(AttemptError::Transient(
                     "the fetched frames name other voters".into(),
                 ));

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use waybill_engine::{NodeId, Peer, ProcessId};
+use waybill_engine::{Database, NodeId, Peer, ProcessId};
 use waybill_wal::Lsn;
 
 use super::{AttemptError, Campaign, OperatorRequest, PROMOTION_TIMEOUT, Stage};
+use crate::NodeState;
 use crate::failover::proof::{Proof, choose_proof};
 use crate::failover::quorum::{Support, find_standing};
 use crate::failover::voter::check_jump_limit;
@@ -29,6 +30,15 @@ pub(super) struct Plan {
     pub lost_ids: Vec<NodeId>,
     /// The supporter from which the log is fetched.
     pub source_id: Option<ProcessId>,
+}
+
+impl Plan {
+    /// Returns whether the plan also holds for the memberships that `node` has fetched since.
+    pub fn is_valid(&self, node: &NodeState, database: &Database) -> bool {
+        let supporters: Vec<_> = self.supporters.iter().collect();
+        self.proof.is_met_by(database, &supporters, &self.lost_ids)
+            && (self.jump_lsn.is_some() || node.check_moved_primary(&supporters).is_ok())
+    }
 }
 
 impl OperatorRequest {
