@@ -61,7 +61,11 @@ pub async fn create_table(client: &Client, tables: &[TableDefinition]) -> Result
 /// Returns whether any receipt names one of the tables of `jobs`, or all of them.
 pub async fn has_earlier_import(client: &Client, jobs: &[Job]) -> Result<bool> {
     for jobs in jobs.chunks(1).chain((jobs.len() > 1).then_some(jobs)) {
-        let scan = Scan::new(TABLE, 1).with_prefix(build_key_prefix(jobs));
+        let prefix = build_key_prefix(jobs);
+        if prefix.len() > MAX_KEY_BYTES {
+            continue;
+        }
+        let scan = Scan::new(TABLE, 1).with_prefix(prefix);
         if read_on_primary(client, &[Query::scan(&scan)])
             .await?
             .take_row::<Row>(0)?

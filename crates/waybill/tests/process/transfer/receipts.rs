@@ -152,6 +152,28 @@ async fn concurrent_imports_of_many_tables_succeed_and_apply_once() {
 }
 
 #[tokio::test]
+async fn import_accepts_tables_whose_names_together_exceed_a_key() {
+    let fixture = Fixture::start().await;
+    let mut connection = Connection::connect(&fixture.cluster.addresses[0]);
+    let mut pairs = String::new();
+    for name in (0..100).map(|index| format!("t{index:049}")) {
+        connection.execute_for_number(&format!("TABLE.CREATE {name} n INT"));
+        fs::write(fixture.get_path(&name), "key,n\na,1\n").unwrap();
+        pairs += &format!(" {name} {name}");
+    }
+    let reports = [(); 2].map(|()| {
+        let import = fixture.spawn(&format!("import {pairs}"));
+        Output::from(import.wait_with_output().unwrap())
+            .expect_status(0)
+            .stdout
+    });
+    assert_eq!(
+        reports.map(|report| report.starts_with("imported")),
+        [true, false]
+    );
+}
+
+#[tokio::test]
 async fn rerun_with_a_corrected_null_option_applies_or_fails() {
     let fixture = Fixture::start().await;
     Connection::connect(&fixture.cluster.addresses[0]).execute_for_number("TABLE.CREATE u s TEXT");
