@@ -94,6 +94,7 @@ pub async fn run_backup(
             last_checkpoint_time: None,
             recent_failure_count: 0,
             last_failures: HashMap::new(),
+            last_current_address: None,
             probes: JoinSet::new(),
             is_maintenance_due: false,
             report: BackupReport::default(),
@@ -142,7 +143,7 @@ async fn copy_with_retries(
             && backup.has_tried_other_nodes(address, FailureKind::Refusal)
             && (!options.is_continuous
                 || error.is::<UnsuitableNode>()
-                || backup.is_refused_by_majority(address));
+                || backup.is_refused_by_majority(address, &error));
         if error.is::<CopyError>() || error.is::<UnsuitableNode>() {
             node_failure_count += 1;
             backup.recent_failure_count += 1;
@@ -161,7 +162,10 @@ async fn copy_with_retries(
             || (node_failure_count < ATTEMPTS_PER_NODE * addresses.len()
                 && repository_failure_count < REPOSITORY_ATTEMPT_COUNT);
         if *backup.is_stopped.borrow() || !has_attempts || is_refused || is_permanent(&error) {
-            if let Some(end) = backup.archive.end.filter(|_| error.is::<UnsuitableNode>()) {
+            let is_unreachable = matches!(error.downcast_ref(), Some(CopyError::Connection(_)));
+            let reports_end =
+                error.is::<UnsuitableNode>() || (options.is_continuous && is_unreachable);
+            if let Some(end) = backup.archive.end.filter(|_| reports_end) {
                 backup.archive.write_head().await?;
                 let lsn = end.position.lsn;
                 error = error.context(format!(

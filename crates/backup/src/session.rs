@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use waybill_replication::protocol::CopyRequest;
-use waybill_replication::{CopyEvent, CopyStream, OfferedCheckpoint};
+use waybill_replication::{CopyError, CopyEvent, CopyStream, OfferedCheckpoint};
 use waybill_wal::{LogPosition, Lsn};
 
 use crate::archive::{Archive, RestorableEnd};
@@ -76,6 +76,8 @@ pub struct Backup<'a> {
     pub recent_failure_count: usize,
     /// The last of those failures, by address.
     pub last_failures: HashMap<String, FailureKind>,
+    /// The address of the node that was last current.
+    pub last_current_address: Option<String>,
     /// See [`start_probes`].
     pub probes: JoinSet<usize>,
     /// Whether a stored checkpoint still lacks its audit.
@@ -145,9 +147,13 @@ impl Backup<'_> {
 
     /// Returns whether the node at `address` and the others that have refused are a majority, both
     /// of all nodes and of the listed ones. Either may include addresses that were given up.
-    pub fn is_refused_by_majority(&self, address: &str) -> bool {
+    /// The listed ones suffice if the node that was last current has failed with a password `error`.
+    pub fn is_refused_by_majority(&self, address: &str, error: &anyhow::Error) -> bool {
         let all = &self.sources.addresses[..];
-        [all, &all[..self.sources.listed_count]]
+        let listed = &all[..self.sources.listed_count];
+        let is_password_changed = self.last_current_address.as_deref() == Some(address)
+            && matches!(error.downcast_ref(), Some(CopyError::Unauthorized(_)));
+        [if is_password_changed { listed } else { all }, listed]
             .iter()
             .all(|addresses| {
                 let refusals = (addresses.iter()).filter(|other| {
@@ -292,6 +298,7 @@ impl Backup<'_> {
                     if freshness.record_heartbeat(&heartbeat) {
                         self.recent_failure_count = 0;
                         self.last_failures.clear();
+                        self.last_current_address = Some(address.to_owned());
                         self.probes = JoinSet::new();
                     } else if self.has_failed(address, FailureKind::Stale)
                         && let Some(index) = self.probes.try_join_next()
@@ -423,6 +430,7 @@ mod tests {
             last_checkpoint_time: None,
             recent_failure_count: 0,
             last_failures: HashMap::new(),
+            last_current_address: None,
             probes: JoinSet::from_iter([async { 1 }]),
             is_maintenance_due: false,
             report: BackupReport::default(),

@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader};
 use rustix::process::Signal;
 
 use crate::harness::{
-    BackgroundProcess, Disk, Node, Proxy, Repository, Secrets, assert_contains,
+    BackgroundProcess, Disk, Node, Proxy, Repository, Secrets, assert_contains, build_command,
     generate_listen_address, run_command, wait_until,
 };
 
@@ -245,4 +245,51 @@ fn continuous_backup_outlasts_an_outage_after_discovered_addresses_are_reused() 
             proxies[0].has_received("\n")
         });
     }
+}
+
+#[test]
+fn continuous_backup_ends_after_a_password_change_beside_a_dead_follower() {
+    let (repository, secrets) = (Repository::create(), Secrets::generate());
+    let mut primary = secrets.start_node("");
+    let mut follower = secrets.start_node(&format!("--no-vote --follow {}", primary.address));
+    let options = format!(
+        "--address {} {}",
+        primary.address,
+        secrets.get_client_options("admin")
+    );
+    let archiver = repository.start_backup(&format!("--continuous {options}"));
+    wait_until("the backup has reported to the primary", || {
+        let status = run_command(&mut build_command(&format!("status --json {options}")));
+        status.stdout.contains("backup_lsn")
+    });
+
+    follower.kill();
+    primary.kill();
+    secrets.write_file("admin", "new-password\n");
+    primary.spawn();
+
+    assert_eq!(archiver.wait_for_exit(), Some(1));
+}
+
+#[test]
+fn continuous_backup_that_is_stopped_without_a_node_reports_its_end() {
+    let (repository, mut primary) = (Repository::create(), Node::create_primary(""));
+    let lsn = primary.connect().put_rows("a/", 1);
+    repository.back_up(&primary, "");
+    primary.kill();
+    let directory = tempfile::tempdir().unwrap();
+    let log_path = directory.path().join("log");
+    let mut command = repository.build_command(&format!(
+        "backup --continuous --address {}",
+        primary.address
+    ));
+    let log = std::fs::File::create(&log_path).unwrap();
+    let archiver = BackgroundProcess(command.stderr(log).spawn().unwrap());
+    let read_log = || std::fs::read_to_string(&log_path).unwrap();
+    wait_until("the backup retries", || read_log().contains("retrying"));
+
+    archiver.send_signal(Signal::TERM);
+
+    assert_eq!(archiver.wait_for_exit(), Some(1));
+    assert_contains(&read_log(), &format!("the backup ends at LSN {lsn} "));
 }

@@ -14,7 +14,7 @@ use super::{
 };
 
 /// A process that ends with the test.
-pub struct BackgroundProcess(Child);
+pub struct BackgroundProcess(pub Child);
 
 impl BackgroundProcess {
     pub fn send_signal(&self, signal: Signal) {
