@@ -17,18 +17,33 @@ use waybill_engine::Database;
 use waybill_wal::Lsn;
 
 use super::tracker::FollowerProgress;
+use crate::protocol::Timestamp;
 use crate::{NodeId, NodeState, Peer};
 
-/// The members that have no connection: since when, and the last LSN that each may hold.
 #[derive(Default)]
-pub(super) struct AbsentFollowers(BTreeMap<NodeId, (Duration, Lsn)>);
+pub(super) struct AbsentFollowers {
+    /// The members that have no connection: since when, and the last LSN that each may hold.
+    members: BTreeMap<NodeId, (Duration, Lsn)>,
+    /// The followers that have left the set since the voters last ruled out a promotion, and when.
+    dropped: BTreeMap<NodeId, (Peer, Duration)>,
+}
 
 impl AbsentFollowers {
     /// Returns these members. The old disk of one may know no current address.
     pub fn list_peers(&self, node: &NodeState) -> Vec<Peer> {
         let mut peers = node.get_record().followers.peers.clone();
-        peers.retain(|peer| self.0.contains_key(&peer.node_id));
+        peers.retain(|peer| self.members.contains_key(&peer.node_id));
         peers
+    }
+
+    /// Returns the followers that have left the set, and that silent voters may have promoted.
+    pub fn list_dropped_peers(&self) -> impl Iterator<Item = &Peer> {
+        self.dropped.values().map(|(peer, _)| peer)
+    }
+
+    /// Forgets the followers that left the set by `confirmed_time`, when no node had been promoted.
+    pub fn prune_dropped_peers(&mut self, confirmed_time: Option<Timestamp>) {
+        (self.dropped).retain(|_, (_, dropped_at)| confirmed_time < Some((*dropped_at).into()));
     }
 
     /// Stores the set without the followers that are no longer needed.
@@ -48,9 +63,10 @@ impl AbsentFollowers {
         let is_connected = |node_id| connected.iter().any(|peer| peer.node_id == node_id);
         let durable_lsn = database.get_log().get_durable_position().lsn;
         let timeout = node.options.timings.election_timeout;
-        let previous = std::mem::take(&mut self.0);
+        let previous = std::mem::take(&mut self.members);
         let mut dropped_ids = Vec::new();
-        for Peer { node_id, .. } in &record.followers.peers {
+        for peer @ Peer { node_id, .. } in &record.followers.peers {
+            self.dropped.remove(node_id);
             if is_connected(*node_id) || record.followers.unannounced_ids.contains(node_id) {
                 continue;
             }
@@ -58,8 +74,9 @@ impl AbsentFollowers {
             let is_covered = live.iter().any(|other| other.report.durable_lsn >= lsn);
             if is_covered && now >= since + timeout {
                 dropped_ids.push(*node_id);
+                self.dropped.insert(*node_id, (peer.clone(), now));
             } else {
-                self.0.insert(*node_id, (since, lsn));
+                self.members.insert(*node_id, (since, lsn));
             }
         }
         // A leaf joins or moves without an admission by the primary, and a direct follower can

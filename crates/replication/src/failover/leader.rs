@@ -465,6 +465,7 @@ impl Leader {
         };
         peers.extend(self.node.create_membership(&self.database).voters);
         peers.extend(self.node.get_record().get_voter_sets().concat());
+        peers.extend((self.tracker.iter()).flat_map(|tracker| tracker.list_possible_successors()));
         let node_id = self.node.get_record().node_id;
         peers.retain(|peer| peer.node_id != node_id && !is_live(&self.followers, peer.node_id));
         let mut addresses = self.node.list_addresses(peers);
@@ -545,7 +546,11 @@ impl Leader {
             &current,
             command,
             &self.followers,
-            &self.node.list_removable_members(),
+            &[
+                self.node.list_removable_members(),
+                tracker.list_possible_successors(),
+            ]
+            .concat(),
             tracker.has_pending_rise(),
         )?;
         let removed_id = membership.removed_ids.last().copied();
@@ -557,8 +562,10 @@ impl Leader {
                 ));
             }
             AdminCommand::RemoveLostNode(_) => {
+                let streaming_ids = self.list_streaming_ids();
                 let absent_followers = (self.node.get_record().followers.list_announced())
-                    .filter(|_| self.followers.is_empty())
+                    .chain(self.absent_followers.list_dropped_peers())
+                    .filter(|peer| !streaming_ids.contains(&peer.node_id))
                     .cloned()
                     .collect();
                 let result = self.node.update_record(|record| {
@@ -608,12 +615,22 @@ impl Leader {
             && distinct_memberships.count() <= MAX_UNCOMMITTED_MEMBERSHIPS
     }
 
+    /// Returns the live followers, and the nodes that they relay to.
+    fn list_streaming_ids(&self) -> Vec<NodeId> {
+        (self.node.shared.lock().followers.values())
+            .filter(|follower| is_live(&self.followers, follower.peer.node_id))
+            .flat_map(|follower| follower.descendants.iter().chain([&follower.peer]))
+            .map(|peer| peer.node_id)
+            .collect()
+    }
+
     fn refresh_follower_states(&mut self, now: Duration) {
         let Some(tracker) = &self.tracker else {
             return;
         };
         let live = tracker.refresh_followers(now, self.node.options.timings.election_timeout);
         (self.absent_followers).update_follower_set(now, &self.node, &self.database, &live);
+        (self.absent_followers).prune_dropped_peers(tracker.get_confirmed_time(now, None));
         self.store_voter_sets();
         self.followers = (live.into_iter())
             .map(|follower| LiveFollower {
@@ -623,6 +640,7 @@ impl Leader {
                 peer: follower.peer,
             })
             .collect();
+        tracker.remove_possible_successors(&self.list_streaming_ids());
 
         let memberships = self.database.get_memberships();
         let current = memberships

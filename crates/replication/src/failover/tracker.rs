@@ -36,8 +36,7 @@ struct Progress {
     first_synchronous_lsn: Option<Lsn>,
     /// The voters of earlier memberships that the operator has declared lost.
     lost_ids: Vec<NodeId>,
-    /// The followers that lost voters may have promoted while no follower was streaming. They leave
-    /// the follower set once one streams, and the start-up check waits for them after a restart.
+    /// The absent followers that a lost majority of the voters may have promoted.
     possible_successors: Vec<Peer>,
     /// Whether a follower has connected, left, changed its offer to vote or stored another
     /// follower set since the last refresh.
@@ -130,7 +129,6 @@ impl QuorumTracker {
             || follower.report.followers_version != report.followers_version;
         follower.report = report;
         follower.received_at = now;
-        progress.possible_successors.clear();
         if let Some(time) = report.heartbeat_time {
             (progress.lease).record_answer(peer.node_id, time, report.durable_lsn);
         }
@@ -169,8 +167,16 @@ impl QuorumTracker {
             if self.needs_lease(progress) && progress.lease.has_lost_majority(&progress.lost_ids) {
                 progress.possible_successors = absent_followers;
             }
-            (progress.possible_successors).retain(|peer| !node_ids.contains(&peer.node_id));
+            (progress.possible_successors)
+                .retain(|peer| !progress.lost_ids.contains(&peer.node_id));
             progress.lease.remove_lost_voters(&progress.lost_ids);
+        }
+    }
+
+    /// Stops waiting for the possible successors among `node_ids`, which follow this primary.
+    pub fn remove_possible_successors(&self, node_ids: &[NodeId]) {
+        if let Some(progress) = &mut *self.progress.lock() {
+            (progress.possible_successors).retain(|peer| !node_ids.contains(&peer.node_id));
         }
     }
 

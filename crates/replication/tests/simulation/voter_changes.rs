@@ -433,14 +433,21 @@ fn get_primary_lag(cluster: &Cluster) -> Duration {
 
 /// Promotes the first spare with the vote of `ABSENT_VOTER`, which the primary then declares lost.
 /// Only `connected_spares` still reach the primary.
-fn assert_deposed_primary_has_lag(connected_spares: &[usize]) {
+fn assert_deposed_primary_has_lag(connected_spares: &[usize], is_successor_known: bool) {
     let mut cluster = create_partitioned_cluster();
     cluster.set_reachable(ABSENT_VOTER, true);
     cluster.run_for(SETTLING_TIME);
+    if !is_successor_known {
+        cluster.crash_node(SPARES[0]);
+        cluster.run_for(SETTLING_TIME);
+    }
     // The primary is frozen, so that it cannot learn of the promotion.
     cluster.machines[PRIMARY].is_frozen = true;
     cluster.set_reachable(PRIMARY, false);
     cluster.set_reachable(SPARES[1], false);
+    if !is_successor_known {
+        cluster.start_node(SPARES[0]).unwrap();
+    }
     cluster.run_for(SETTLING_TIME);
     cluster.run_admin_command(SPARES[0], FORCE_PROMOTE).unwrap();
     cluster.crash_node(ABSENT_VOTER);
@@ -463,14 +470,49 @@ fn assert_deposed_primary_has_lag(connected_spares: &[usize]) {
 
 #[test]
 fn loss_of_the_only_voting_follower_hides_no_promotion_from_an_isolated_primary() {
-    assert_deposed_primary_has_lag(&[]);
+    assert_deposed_primary_has_lag(&[], true);
+}
+
+#[test]
+fn loss_of_the_only_voting_follower_hides_no_promotion_from_a_primary_with_a_follower() {
+    assert_deposed_primary_has_lag(&[SPARES[1]], true);
 }
 
 /// See `journal/bug-lost-only-voter-ends-lease.md`.
 #[test]
 #[should_panic(expected = "a deposed primary has a lag of 0ns")]
-fn loss_of_the_only_voting_follower_hides_no_promotion_from_a_primary_with_a_follower() {
-    assert_deposed_primary_has_lag(&[SPARES[1]]);
+fn loss_of_the_only_voting_follower_hides_no_promotion_of_an_unknown_node() {
+    assert_deposed_primary_has_lag(&[SPARES[1]], false);
+}
+
+#[test]
+fn lease_beside_a_streaming_follower_waits_only_until_a_dropped_one_returns_or_is_lost() {
+    for is_lost in [false, true] {
+        let mut cluster = create_partitioned_cluster();
+        cluster.crash_node(SPARES[0]);
+        cluster.run_for(SETTLING_TIME);
+        cluster.declare_lost(PRIMARY, ABSENT_VOTER);
+        cluster.run_for(SETTLING_TIME);
+        assert!(get_primary_lag(&cluster) > SETTLING_TIME);
+        let progress = cluster.get_status(PRIMARY).progress.unwrap();
+        assert!(progress.contains("(absent: 2); run"), "{progress}");
+        match is_lost {
+            true => cluster.declare_lost(PRIMARY, SPARES[0]),
+            false => cluster.start_node(SPARES[0]).unwrap(),
+        }
+        cluster.wait_until(|cluster| get_primary_lag(cluster).is_zero());
+    }
+}
+
+#[test]
+fn lease_waits_for_no_follower_that_was_dropped_while_the_lost_voter_answered() {
+    let (mut cluster, spare) = create_cluster_with_spare();
+    for index in [spare, ABSENT_VOTER] {
+        cluster.crash_node(index);
+        cluster.run_for(SETTLING_TIME);
+    }
+    cluster.declare_lost(PRIMARY, ABSENT_VOTER);
+    assert_eq!(get_primary_lag(&cluster), Duration::ZERO);
 }
 
 #[test]
