@@ -431,27 +431,25 @@ fn get_primary_lag(cluster: &Cluster) -> Duration {
     (cluster.get_node(PRIMARY)).get_lag(cluster.machines[PRIMARY].get_time())
 }
 
-/// Promotes the first spare with the vote of `ABSENT_VOTER`, which the primary then declares lost.
-/// Only `connected_spares` still reach the primary.
+/// Promotes the first spare, or a new node, with the vote of `ABSENT_VOTER`, which the primary then
+/// declares lost. Only `connected_spares` still reach the primary.
 fn assert_deposed_primary_has_lag(connected_spares: &[usize], is_successor_known: bool) {
     let mut cluster = create_partitioned_cluster();
     cluster.set_reachable(ABSENT_VOTER, true);
     cluster.run_for(SETTLING_TIME);
-    if !is_successor_known {
-        cluster.crash_node(SPARES[0]);
-        cluster.run_for(SETTLING_TIME);
-    }
     // The primary is frozen, so that it cannot learn of the promotion.
     cluster.machines[PRIMARY].is_frozen = true;
     cluster.set_reachable(PRIMARY, false);
-    cluster.set_reachable(SPARES[1], false);
-    if !is_successor_known {
-        cluster.start_node(SPARES[0]).unwrap();
-    }
+    (SPARES.into_iter())
+        .for_each(|index| cluster.set_reachable(index, is_successor_known && index == SPARES[0]));
+    let successor = match is_successor_known {
+        true => SPARES[0],
+        false => cluster.start_follower(ABSENT_VOTER),
+    };
     cluster.run_for(SETTLING_TIME);
-    cluster.run_admin_command(SPARES[0], FORCE_PROMOTE).unwrap();
+    cluster.run_admin_command(successor, FORCE_PROMOTE).unwrap();
     cluster.crash_node(ABSENT_VOTER);
-    cluster.set_reachable(SPARES[0], false);
+    cluster.set_reachable(successor, false);
     cluster.machines[PRIMARY].is_frozen = false;
     cluster.set_reachable(PRIMARY, true);
     for &index in connected_spares {
@@ -482,7 +480,7 @@ fn loss_of_the_only_voting_follower_hides_no_promotion_from_a_primary_with_a_fol
 #[test]
 #[should_panic(expected = "a deposed primary has a lag of 0ns")]
 fn loss_of_the_only_voting_follower_hides_no_promotion_of_an_unknown_node() {
-    assert_deposed_primary_has_lag(&[SPARES[1]], false);
+    assert_deposed_primary_has_lag(&SPARES, false);
 }
 
 #[test]
