@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use tokio::time::timeout;
 use waybill_client::{Connection, Connector};
-use waybill_engine::{CheckpointPin, STORE_DIRECTORY_NAME, get_epoch_id};
+use waybill_engine::{CheckpointPin, Epoch, STORE_DIRECTORY_NAME, get_epoch_id};
 use waybill_replication::protocol::CopyRequest;
 use waybill_replication::{CopyEvent, CopyStream, OfferedCheckpoint};
 use waybill_wal::{DatabaseId, Lsn};
@@ -37,9 +37,7 @@ pub async fn check_continuity(
     stream: &mut CopyStream,
     is_same_database: bool,
 ) -> Result<()> {
-    let store_directory = Path::new(STORE_DIRECTORY_NAME);
-    let pin = CheckpointPin::new(offered.checkpoint.clone(), store_directory)?;
-    let epochs = pin.list_epochs(store_directory)?;
+    let (pin, epochs) = read_epochs(offered)?;
     let (earlier, later) = epochs.split_at(epochs.partition_point(|epoch| epoch.first_lsn <= lsn));
     // The node's last frame at or below `lsn`, and its epoch.
     let mut kept_lsn = later
@@ -66,6 +64,22 @@ pub async fn check_continuity(
     };
     ensure!(is_continuous, HistoryConflict(lsn));
     Ok(())
+}
+
+/// Checks that the history of `offered` has no LSN jump above `lsn`. Only the database id tells the
+/// jump of a promotion from that of a restore, which is always in the restored node's checkpoint.
+pub fn reject_later_jump(lsn: Lsn, offered: &OfferedCheckpoint) -> Result<()> {
+    let has_jump = |epoch: &Epoch| epoch.first_lsn > lsn.max(epoch.previous_lsn + 1);
+    let (_, epochs) = read_epochs(offered)?;
+    ensure!(!epochs.iter().any(has_jump), HistoryConflict(lsn));
+    Ok(())
+}
+
+fn read_epochs(offered: &OfferedCheckpoint) -> Result<(CheckpointPin, Vec<Epoch>)> {
+    let store_directory = Path::new(STORE_DIRECTORY_NAME);
+    let pin = CheckpointPin::new(offered.checkpoint.clone(), store_directory)?;
+    let epochs = pin.list_epochs(store_directory)?;
+    Ok((pin, epochs))
 }
 
 /// Returns the failure of the node at `address` if it proves to be a serving primary whose commits

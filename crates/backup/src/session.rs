@@ -12,7 +12,9 @@ use waybill_wal::{LogPosition, Lsn};
 
 use crate::archive::{Archive, RestorableEnd};
 use crate::checkpoint_upload::CheckpointUpload;
-use crate::continuity::{HistoryConflict, check_continuity, detect_shorter_fork};
+use crate::continuity::{
+    HistoryConflict, check_continuity, detect_shorter_fork, reject_later_jump,
+};
 use crate::freshness::{Freshness, STALE_TIMEOUT};
 use crate::log_upload::LogUpload;
 use crate::probe::start_probes;
@@ -180,6 +182,11 @@ impl Backup<'_> {
         let (mut stream, mut offered) = self
             .open_stream(address, after, includes_checkpoint)
             .await?;
+        if let (None, Some(offered)) = (self.archive.database_id, &offered)
+            && let Some(position) = self.archive.lost_position.or(after)
+        {
+            reject_later_jump(position.lsn, offered)?;
+        }
         let mut start = stream.get_position();
         if let Some(after) = after.filter(|&after| after != start) {
             ensure!(

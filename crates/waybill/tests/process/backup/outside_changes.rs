@@ -96,6 +96,32 @@ fn repository_without_database_id_refuses_another_database() {
     repository.assert_restores_end_of(&primary);
 }
 
+fn check_restored_database_is_refused_without_id(has_later_commits: bool) {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    let lsn = primary.connect().put_rows("restored/", 1);
+    repository.back_up(&primary, "");
+    if has_later_commits {
+        primary.connect().put_rows("later/", 1);
+        repository.back_up(&primary, "");
+    }
+    let restored = repository.restore(&format!("--lsn {lsn}"));
+    fs::remove_file(repository.directory.path().join("database")).unwrap();
+    let output = (repository.run_backup(&restored, "--keep-checkpoints 1")).expect_status(1);
+    assert_contains(&output.stderr, "foreign database");
+    repository.assert_restores_end_of(&primary);
+    repository.back_up(&primary, "");
+}
+
+#[test]
+fn repository_without_database_id_refuses_a_restore_of_an_earlier_commit() {
+    check_restored_database_is_refused_without_id(true);
+}
+
+#[test]
+fn repository_without_database_id_refuses_a_restore_of_its_end() {
+    check_restored_database_is_refused_without_id(false);
+}
+
 #[test]
 fn forked_history_is_refused_also_behind_gap() {
     let (repository, mut primary) = (
