@@ -304,6 +304,26 @@ fn second_successor_of_a_pending_rise_waits_for_the_earlier_voters() {
 }
 
 #[test]
+fn loss_of_another_voter_ends_no_wait_of_a_pending_rise_for_the_earlier_voter() {
+    for is_winner_lost in [false, true] {
+        let (mut cluster, spare, enrolled) = promote_spare_during_rise();
+        let (lost, survivor) = match is_winner_lost {
+            true => (spare, enrolled),
+            false => (enrolled, spare),
+        };
+        cluster.crash_node(lost);
+        cluster.run_for(SETTLING_TIME);
+        let command = AdminCommand::RemoveLostNode(lost.to_string());
+        let result = cluster.run_admin_command(survivor, command);
+        assert!(
+            matches!(result, Ok(_) | Err(AdminError::Unknown(_))),
+            "{result:?}"
+        );
+        assert_only_earlier_voter_becomes_writable(&mut cluster, &[PRIMARY, survivor]);
+    }
+}
+
+#[test]
 fn old_primary_is_a_voter_again_once_the_earlier_voter_returns_or_is_lost() {
     for is_lost in [false, true] {
         let (mut cluster, spare, _) = promote_spare_during_rise();
