@@ -29,7 +29,8 @@ Only clocks can order a commit and a launch: a commit just before it, and one be
 
 **A clock that is ahead** still skipped the earlier ones. `INFO` now has `primary_time_us`, which a follower derives from its last commit. One more request
 brackets the launch on that clock. If the local time lies above the bracket, the commits from its lower end to the reported time count too. So the error is at most
-the latency of that request. The first attempt had no upper end, and printed a commit from before the primary's clock was set back.
+the one-way latency of that request. An independent tester (a model) showed that it first included a slow connection setup, so the second request on a connection is timed
+(`tail_finds_the_commits_since_its_launch_although_connecting_outlasts_the_clock_offset`). The first attempt had no upper end, and printed a commit from before the primary's clock was set back.
 The tests are `tail_finds_the_commits_since_its_launch_although_its_clock_is_ahead`, which was an expected failure, and
 `tail_finds_the_commits_since_its_launch_on_a_follower_whose_primary_has_another_time`. Nodes of earlier releases report no time, so with them only the local clock counts.
 A commit whose time is before the launch on both clocks is still taken for an earlier one. That needs a local clock that is ahead, and also a step of the primary's during the start.

@@ -524,12 +524,14 @@ fn tail_prints_what_commits_while_its_only_listed_node_is_silent() {
 /// Holds back the first request of `tail --once` for `address` while `commit` runs. Returns the
 /// results of both, or `None` if that request has timed out meanwhile.
 fn run_delayed_tail<T>(address: &str, commit: impl FnOnce() -> T) -> Option<(Output, T)> {
-    run_delayed_command("tail --once", address, commit)
+    run_delayed_command("tail --once", address, Duration::ZERO, commit)
 }
 
+/// As [`run_delayed_tail`] for `command`. Each connection also waits for `connection_delay`.
 fn run_delayed_command<T>(
     command: &'static str,
     address: &str,
+    connection_delay: Duration,
     commit: impl FnOnce() -> T,
 ) -> Option<(Output, T)> {
     let listener = TcpListener::bind(generate_listen_address()).unwrap();
@@ -544,6 +546,7 @@ fn run_delayed_command<T>(
             for pair in [[&client, &server], [&server, &client]] {
                 let [mut source, mut sink] = pair.map(|stream| stream.try_clone().unwrap());
                 std::thread::spawn(move || {
+                    std::thread::sleep(connection_delay);
                     let _ = std::io::copy(&mut source, &mut sink);
                     sink.shutdown(std::net::Shutdown::Both)
                 });
@@ -707,11 +710,35 @@ fn tail_finds_the_commits_since_its_launch_on_a_follower_whose_primary_has_anoth
     let primary = create_shifted_primary(&directory, -3600);
     let follower = Node::create_follower(&primary.address);
     wait_until("tail gets its first answer", || {
-        let result = run_delayed_command("tail --once --no-discovery", &follower.address, || {
-            let lsn = primary.connect().execute_for_number("COMMIT - PUT t a 0");
-            follower.assert_same_data(&primary);
-            lsn
-        });
+        let result = run_delayed_command(
+            "tail --once --no-discovery",
+            &follower.address,
+            Duration::ZERO,
+            || {
+                let lsn = primary.connect().execute_for_number("COMMIT - PUT t a 0");
+                follower.assert_same_data(&primary);
+                lsn
+            },
+        );
+        result.is_some_and(|(output, lsn)| {
+            assert_contains(
+                &output.expect_status(0).stdout,
+                &format!("{{\"lsn\":{lsn},"),
+            );
+            true
+        })
+    });
+}
+
+#[test]
+fn tail_finds_the_commits_since_its_launch_although_connecting_outlasts_the_clock_offset() {
+    let directory = tempfile::tempdir().unwrap();
+    let primary = create_shifted_primary(&directory, -1);
+    let mut connection = primary.connect();
+    wait_until("tail gets its first answer", || {
+        let commit = || connection.execute_for_number("COMMIT - PUT t a 0");
+        let delay = Duration::from_millis(1200);
+        let result = run_delayed_command("tail --once", &primary.address, delay, commit);
         result.is_some_and(|(output, lsn)| {
             assert_contains(
                 &output.expect_status(0).stdout,

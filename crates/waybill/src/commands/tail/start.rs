@@ -3,7 +3,7 @@
 //! Only their times tell them from earlier ones. The search can only move the start back, and by
 //! no more commits than the delay explains, so a wrong clock costs at most some earlier lines.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::ensure;
@@ -13,7 +13,7 @@ use waybill_client::{Client, Error, ErrorCode, FeedTransaction, Info, Lsn, Resul
 
 use super::CATCH_UP_TIMEOUT;
 use crate::freshness::InitialState;
-use crate::request::fetch_info;
+use crate::request::fetch_timed_info;
 
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -64,14 +64,13 @@ impl StartSearch {
             Some(address) => std::slice::from_ref(address),
             None => &state.serving_addresses,
         };
-        let request_delay = self.launch_instant.elapsed();
         let answers = self.fetch_answers(state, addresses).await;
-        let bounds = answers.iter().filter_map(|(info, answer_delay)| {
+        let bounds = answers.iter().filter_map(|(info, delays)| {
             let time = get_time(info, "primary_time_us")?;
-            Some((time, time - *answer_delay))
+            Some((time, time - delays.end, time - delays.start))
         });
-        let (end_time, min_launch_time) = bounds.max()?;
-        if self.launch_time > end_time - request_delay {
+        let (end_time, min_launch_time, max_launch_time) = bounds.max()?;
+        if self.launch_time > max_launch_time {
             self.primary_period = Some(min_launch_time..=end_time);
             // A follower that has just caught up reports a time that is far too low.
             if state.primary_address.is_some() {
@@ -90,9 +89,9 @@ impl StartSearch {
         period: Option<Period>,
     ) -> anyhow::Result<()> {
         let mut is_checked = false;
-        for (info, answer_delay) in self.fetch_answers(state, &state.serving_addresses).await {
+        for (info, delays) in self.fetch_answers(state, &state.serving_addresses).await {
             let open_duration = info.get_u64("database_open_ms").map(Duration::from_millis);
-            is_checked |= open_duration > Some(answer_delay);
+            is_checked |= open_duration > Some(delays.end);
             let time = get_time(&info, "truncated_commit_time_us");
             if let (Some(lsn), Some(time)) = (info.get_u64("truncated_commit_lsn"), time) {
                 ensure!(
@@ -111,17 +110,21 @@ impl StartSearch {
         Ok(())
     }
 
-    /// Returns each `INFO` that arrives, with the time from the launch to its arrival.
+    /// Returns each `INFO` that arrives, with the times from the launch to its request and its arrival.
     async fn fetch_answers(
         &self,
         state: &InitialState,
         addresses: &[String],
-    ) -> Vec<(Info, Duration)> {
+    ) -> Vec<(Info, Range<Duration>)> {
         let requests = addresses.iter().map(async |address| {
-            let result = fetch_info(address, &state.connector).await;
-            let info =
+            let result = fetch_timed_info(address, &state.connector).await;
+            let result =
                 result.inspect_err(|error| tracing::warn!("cannot read the time: {error:#}"));
-            Some((info.ok()?, self.launch_instant.elapsed()))
+            let (info, request_time) = result.ok()?;
+            Some((
+                info,
+                request_time - self.launch_instant..self.launch_instant.elapsed(),
+            ))
         });
         join_all(requests).await.into_iter().flatten().collect()
     }
