@@ -22,14 +22,20 @@ were kept, where that release keeps all. A node without the file now looks for a
 segments of version 2 or less. The tester's idea, a witness without a quorum LSN, was rejected: a start on the earlier release can raise that LSN.
 Keeping all frames of an earlier release was rejected too, as a cut-off primary's uncommitted frames would then share LSNs with its successor's.
 
+That did not cover a deleted `damaged-N/`, or a repaired supporter that still runs the earlier release. Such a repair changes the node id, so the
+frames of that release are now also kept if their node has the address of a voter and another id. For a supporter whose vote lacks the trailing
+fields, the candidate checks that itself. Requiring a quorum LSN at the checkpoint instead failed: the node had learned a higher one from the lagging
+candidate, and 0 of 150 rows were kept.
+
 The cost is that of any supporter on an old disk: if the last frames were uncommitted, a lost successor may have used their LSNs too. The log
-is the same whether they were acknowledged or not, so no choice is right for both histories.
+is the same whether they were acknowledged or not, so no choice is right for both histories. A copy of an earlier release's directory at its
+original's address cannot be told from such a repair, and keeps its uncommitted frames, as in `154fe1c`.
 
 ## Still open
 
-After an earlier release's repair, the frames still move to `diverged/` if `damaged-N/` was deleted, or if the repaired node still runs that release
-beside an upgraded candidate. Its vote is then that of a copied directory with uncommitted frames, which must be discarded. The expected failure is
-`repair::forced_promotion_keeps_the_frames_of_a_legacy_repair_whose_old_files_are_deleted`.
+Without `damaged-N/`, or on the earlier release, the frames still move to `diverged/` if the repaired node has changed its address, had no vote,
+or has kept its id through `--trust-copied-directory`. Its log, id and vote are then those of an intact node with uncommitted frames, which must be
+discarded. The expected failure is `repair::forced_promotion_keeps_the_frames_of_a_moved_legacy_repair_whose_old_files_are_deleted`.
 
 ## Test
 
@@ -37,4 +43,6 @@ beside an upgraded candidate. Its vote is then that of a copied directory with u
 `repair::forced_promotion_keeps_the_frames_of_a_supporter_that_was_repaired_without_witness`,
 `repair::forced_promotion_keeps_the_frames_of_a_log_that_an_earlier_release_repaired`,
 `repair::forced_promotion_keeps_the_frames_of_a_supporter_that_an_earlier_release_repaired`,
+`repair::forced_promotion_keeps_the_frames_of_a_legacy_*_whose_old_files_are_deleted`,
+`promotions::forced_promotion_keeps_the_frames_of_a_repaired_supporter_that_runs_an_earlier_release`,
 `witness_repair::repair_reports_a_damaged_repaired_end_with_its_remedy`.

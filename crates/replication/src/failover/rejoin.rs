@@ -112,14 +112,16 @@ impl NodeState {
     }
 
     /// Saves the frames that are not known to be committed, if there are any, and returns the
-    /// position before them. Those through one of `repaired_ends` count as committed. All appended
-    /// frames must be durable.
+    /// position before them. Those through one of `repaired_ends`, or through `repaired_lsn`, count as
+    /// committed. All appended frames must be durable.
     pub(super) fn save_uncommitted_frames(
         &self,
         database: &Database,
         repaired_ends: &[LogPosition],
+        repaired_lsn: Option<Lsn>,
     ) -> Result<Option<LogPosition>, CursorError> {
-        let (mut fork_lsn, last) = (database.get_quorum_lsn(), database.get_appended_position());
+        let mut fork_lsn = database.get_quorum_lsn().max(repaired_lsn.unwrap_or(0));
+        let last = database.get_appended_position();
         for &end in repaired_ends {
             if (fork_lsn + 1..=last.lsn).contains(&end.lsn)
                 && database.get_log().find_position(end.lsn)? == Some(end)

@@ -146,6 +146,7 @@ impl NodeState {
             epoch_id: database.and_then(get_last_epoch_id),
             applied_lsn: shared.get_applied_lsn(),
             repaired_end: shared.repaired_end,
+            reports_repaired_end: true,
             is_trusted_copy: record.is_trusted_copy,
             voter_sets: log.map_or_else(Vec::new, |log| {
                 record.get_former_voter_sets(log.term).to_vec()

@@ -140,6 +140,9 @@ pub struct MemberState {
     /// confirmed since.
     #[serde(deserialize_with = "decode_trailing_field")]
     pub is_trusted_copy: bool,
+    /// `false` for a node of an earlier release, whose `repaired_end` is unknown.
+    #[serde(deserialize_with = "decode_trailing_field")]
+    pub reports_repaired_end: bool,
 }
 
 pub(super) fn decode_trailing_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(

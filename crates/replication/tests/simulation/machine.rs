@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Buf;
 use waybill_engine::{Clock, Database, Stage};
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::protocol::Channel;
+use waybill_replication::protocol::{Channel, MemberState, Message};
 use waybill_replication::{
     Call, NodeError, NodeOptions, NodeState, SeedJob, Sender, SenderStep, StageDriver, Supervisor,
     SupervisorStep,
@@ -35,6 +35,8 @@ pub struct Machine {
     pub is_supervisor_stalled: bool,
     /// The error of a call from this machine that opens no connection.
     pub call_error_kind: io::ErrorKind,
+    /// Whether answers to its calls end before `repaired_end`, as those of an earlier release do.
+    pub has_legacy_peers: bool,
     pub state: Option<Arc<NodeState>>,
     clock: Arc<VirtualClock>,
     supervisor: Option<Supervisor>,
@@ -110,6 +112,7 @@ impl Machine {
             is_log_stalled: false,
             is_supervisor_stalled: false,
             call_error_kind: io::ErrorKind::ConnectionRefused,
+            has_legacy_peers: false,
             state: None,
             clock: Arc::new(VirtualClock {
                 elapsed_us,
@@ -249,7 +252,10 @@ impl Machine {
         self.calls.retain_mut(|(call, connection)| {
             let is_open =
                 connection.exchange_bytes(upstreams, &mut call.channel, &mut Link::default());
-            let answer = call.take_answer().unwrap();
+            let mut answer = call.take_answer().unwrap();
+            if let (true, Some(Message::Response(state))) = (self.has_legacy_peers, &mut answer) {
+                remove_trailing_fields(state);
+            }
             let is_running = is_open && answer.is_none();
             if !is_running {
                 supervisor.finish_call(
@@ -341,6 +347,18 @@ impl Connection {
         }
         self.sender.is_some() || link.is_silent
     }
+}
+
+fn remove_trailing_fields(state: &mut MemberState) {
+    let trailing_fields = (
+        state.repaired_end,
+        &state.voter_sets,
+        state.is_trusted_copy,
+        state.reports_repaired_end,
+    );
+    let trailing_bytes = postcard::to_stdvec(&trailing_fields).unwrap();
+    let bytes = postcard::to_stdvec(state).unwrap();
+    *state = postcard::from_bytes(bytes.strip_suffix(&trailing_bytes[..]).unwrap()).unwrap();
 }
 
 pub fn transfer_output(source: &mut Channel, destination: &mut Channel) {

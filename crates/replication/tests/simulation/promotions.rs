@@ -1,15 +1,16 @@
 //! Promotions that are forced, refused or interrupted.
 
+use std::path::Path;
 use std::time::Duration;
 
 use waybill_faultfs::{Fault, FaultFileSystem, Operation};
 use waybill_replication::protocol::Action;
-use waybill_replication::{AdminCommand, AdminError, PromoteOptions, Role, State};
+use waybill_replication::{AdminCommand, AdminError, PromoteOptions, Role, State, StoppedNode};
 use waybill_wal::Lsn;
 
 use crate::cluster::{Cluster, PRIMARY};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster};
-use crate::support::{format_put, get_digest, submit_command};
+use crate::support::{DATA_DIRECTORY, format_put, get_digest, submit_command};
 
 const PROMOTE_WITHOUT_MAJORITY: AdminCommand = AdminCommand::Promote(PromoteOptions {
     accepts_data_loss: true,
@@ -67,6 +68,47 @@ fn lsn_of_a_commit_in_an_unknown_term_is_reported_as_discarded() {
         );
         assert_eq!(get_digest(&database), digest);
         assert!(cluster.get_status(PRIMARY).diverged_directory.is_some());
+    }
+}
+
+#[test]
+fn forced_promotion_keeps_the_frames_of_a_repaired_supporter_that_runs_an_earlier_release() {
+    // Only a repair changes the node id, and only an earlier release does not report its end.
+    for (supporter, is_repaired, is_legacy) in
+        [(1, true, true), (1, true, false), (PRIMARY, false, true)]
+    {
+        let candidate = 2;
+        let mut cluster = create_cluster(4, 1);
+        cluster.crash_node(candidate);
+        cluster.log_command(&format!("COMMIT - {}", format_put("a", 10)));
+        let lsn = cluster.get_database(PRIMARY).get_appended_position().lsn;
+        cluster.wait_until(|cluster| {
+            let log = cluster.get_database(supporter).get_log().clone();
+            log.get_durable_position().lsn == lsn
+        });
+        for index in [PRIMARY, 1, 3, 4] {
+            cluster.crash_node(index);
+        }
+        if is_repaired {
+            let disk = cluster.machines[supporter].disk.to_shared();
+            let node = StoppedNode::open(&disk, Path::new(DATA_DIRECTORY)).unwrap();
+            node.switch_to_replacements(true).unwrap();
+        }
+        cluster.machines[candidate].has_legacy_peers = is_legacy;
+        for index in [supporter, candidate] {
+            cluster.start_node(index).unwrap();
+        }
+        cluster.run_for(SETTLING_TIME);
+        assert!(cluster.get_database(supporter).get_quorum_lsn() < lsn);
+
+        (cluster.run_admin_command(candidate, PROMOTE_WITHOUT_MAJORITY)).unwrap();
+
+        let result = cluster.get_database(candidate).check_lsn_is_in_history(lsn);
+        assert_eq!(
+            result.is_ok(),
+            is_repaired && is_legacy,
+            "{is_repaired} {is_legacy}: {result:?}"
+        );
     }
 }
 

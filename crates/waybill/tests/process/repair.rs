@@ -8,8 +8,8 @@ use waybill_wal::{BatchBuilder, FrameKind, LogScanner};
 
 use crate::failover::{NO_ELECTION, start_cluster};
 use crate::harness::{
-    Disk, Node, Output, assert_contains, build_command, flip_bit, overwrite_bytes, run_command,
-    run_in_directory, wait_until,
+    Disk, Node, Output, assert_contains, build_command, flip_bit, generate_listen_address,
+    overwrite_bytes, run_command, run_in_directory, wait_until,
 };
 
 pub fn run_repair(node: &Node, source: &Node, arguments: &str) -> Output {
@@ -546,16 +546,20 @@ fn forced_promotion_keeps_the_frames_of_a_log_that_an_earlier_release_repaired()
 
 #[test]
 fn forced_promotion_keeps_the_frames_that_a_legacy_repair_has_fetched() {
-    check_fetching_legacy_repair(0);
+    for is_moved in [false, true] {
+        check_fetching_legacy_repair(0, is_moved);
+    }
 }
 
 #[test]
 fn forced_promotion_keeps_the_frames_that_a_legacy_repair_has_fetched_into_several_segments() {
-    check_fetching_legacy_repair(10);
+    for is_moved in [false, true] {
+        check_fetching_legacy_repair(10, is_moved);
+    }
 }
 
 /// The checkpoint is taken while an import of `part_count` parts is open, so the repair fetches them too.
-fn check_fetching_legacy_repair(part_count: usize) {
+fn check_fetching_legacy_repair(part_count: usize, is_moved: bool) {
     let mut nodes = start_cluster::<3>(1, NO_ELECTION);
     let mut importer = nodes[0].connect();
     if part_count > 0 {
@@ -574,15 +578,29 @@ fn check_fetching_legacy_repair(part_count: usize) {
     run_repair(&nodes[1], &nodes[0], "--accept-data-loss").expect_status(0);
     nodes[0].kill();
     nodes[2].kill();
+    if is_moved {
+        nodes[1].address = generate_listen_address();
+    }
     restart_with_legacy_log(&mut nodes[1]);
     assert_forced_promotion_keeps_row(&nodes[1]);
+}
+
+#[test]
+fn forced_promotion_discards_uncommitted_frames_from_after_a_legacy_repair() {
+    check_finished_legacy_repair(false);
 }
 
 /// Open bug: `journal/bug-finished-legacy-repair-keeps-uncommitted-frames.md`.
 #[test]
 #[should_panic(expected = "uncommitted frames were kept")]
-fn forced_promotion_discards_uncommitted_frames_from_after_a_legacy_repair() {
-    let [mut former, mut repaired, mut follower] = start_cluster::<3>(1, NO_ELECTION);
+fn forced_promotion_discards_uncommitted_frames_after_a_legacy_repair_and_a_log_truncation() {
+    check_finished_legacy_repair(true);
+}
+
+/// With `is_truncated`, the repaired node's log no longer holds its epoch frame.
+fn check_finished_legacy_repair(is_truncated: bool) {
+    let arguments = format!("{NO_ELECTION} --log-retention 4MiB");
+    let [mut former, mut repaired, mut follower] = start_cluster::<3>(1, &arguments);
     repaired.kill();
     restart_without_witness(&mut repaired);
     repaired.assert_same_data(&former);
@@ -592,6 +610,10 @@ fn forced_promotion_discards_uncommitted_frames_from_after_a_legacy_repair() {
     });
     repaired.wait_for_info("state", "serving");
     let mut connection = repaired.connect();
+    if is_truncated {
+        let lsn = connection.get_info_number("durable_lsn");
+        connection.truncate_log_past(lsn);
+    }
     let lsn = connection.put_rows("a/", 1);
     former.kill();
     follower.kill();
@@ -607,14 +629,46 @@ fn forced_promotion_discards_uncommitted_frames_from_after_a_legacy_repair() {
     assert_eq!(row_count, 0, "uncommitted frames were kept");
 }
 
+#[test]
+fn forced_promotion_keeps_the_frames_of_a_legacy_repair_whose_old_files_are_deleted() {
+    check_repaired_survivor(restart_without_replaced_files);
+}
+
+#[test]
+fn forced_promotion_keeps_the_frames_of_a_legacy_supporter_whose_old_files_are_deleted() {
+    check_repaired_supporter(restart_without_replaced_files);
+}
+
 /// Open bug: `journal/bug-promotion-after-witness-repair.md`.
 #[test]
 #[should_panic(expected = "[a/00000 ")]
-fn forced_promotion_keeps_the_frames_of_a_legacy_repair_whose_old_files_are_deleted() {
-    check_repaired_survivor(|survivor| {
-        restart_after_legacy_repair(survivor);
-        fs::remove_dir_all(survivor.disk.get_data_directory().join("damaged-1")).unwrap();
-    });
+fn forced_promotion_keeps_the_frames_of_a_moved_legacy_repair_whose_old_files_are_deleted() {
+    check_moved_legacy_repair(false);
+}
+
+#[test]
+fn forced_promotion_keeps_the_frames_of_a_moved_legacy_repair() {
+    check_moved_legacy_repair(true);
+}
+
+/// At another address, only `damaged-1/` shows the repair.
+fn check_moved_legacy_repair(has_old_files: bool) {
+    let mut nodes = start_cluster::<3>(1, NO_ELECTION);
+    nodes[0].connect().put_rows("a/", 1);
+    nodes[1].assert_same_data(&nodes[0]);
+    nodes.iter_mut().for_each(Node::kill);
+    repair_without_witness(&nodes[1]);
+    if !has_old_files {
+        fs::remove_dir_all(nodes[1].disk.get_data_directory().join("damaged-1")).unwrap();
+    }
+    nodes[1].address = generate_listen_address();
+    restart_with_legacy_log(&mut nodes[1]);
+    assert_forced_promotion_keeps_row(&nodes[1]);
+}
+
+fn restart_without_replaced_files(survivor: &mut Node) {
+    restart_after_legacy_repair(survivor);
+    fs::remove_dir_all(survivor.disk.get_data_directory().join("damaged-1")).unwrap();
 }
 
 fn check_repaired_supporter(restart_repaired_node: fn(&mut Node)) {

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use waybill_engine::{EpochStart, NodeId, Peer, ProcessId};
-use waybill_wal::LogPosition;
+use waybill_wal::{LogPosition, Lsn};
 
 use super::survey::Survey;
 use super::voter::get_log_rank;
@@ -80,6 +80,8 @@ enum Stage {
         discards_uncommitted_frames: bool,
         /// The `repaired_end` of each supporter that has one.
         repaired_ends: Vec<LogPosition>,
+        /// The highest inferred one, of the supporters that run an earlier release.
+        repaired_lsn: Option<Lsn>,
     },
 }
 
@@ -338,12 +340,17 @@ impl Campaign {
                 start_time,
                 discards_uncommitted_frames,
                 repaired_ends,
+                repaired_lsn,
             } if now >= *start_time => {
                 let (epoch, supporter_ids, mut fork) = (epoch.clone(), supporter_ids.clone(), None);
                 let voter_sets = voter_sets.clone();
                 if *discards_uncommitted_frames {
-                    fork = (self.node.save_uncommitted_frames(&database, repaired_ends))
-                        .map_err(|error| AttemptError::Final(error.to_string()))?;
+                    fork = (self.node.save_uncommitted_frames(
+                        &database,
+                        repaired_ends,
+                        *repaired_lsn,
+                    ))
+                    .map_err(|error| AttemptError::Final(error.to_string()))?;
                 }
                 self.store_primary_role(&epoch, &supporter_ids, voter_sets)?;
                 if let Some(fork) = fork {

@@ -14,6 +14,7 @@ use crate::failover::proof::Proof;
 use crate::failover::quorum::Support;
 use crate::failover::{Survey, get_log_rank};
 use crate::protocol::{Action, MemberState, Vote, find_epoch_end};
+use crate::repaired_end::infer_repaired_lsn;
 
 #[derive(Clone)]
 pub(super) struct Voting {
@@ -180,6 +181,9 @@ impl Campaign {
             start_time: now + deposed_id.and(leases.max()).unwrap_or_default(),
             discards_uncommitted_frames,
             repaired_ends: (supporters.iter().filter_map(|state| state.repaired_end)).collect(),
+            repaired_lsn: (supporters.iter())
+                .filter_map(|state| infer_repaired_lsn(database, state))
+                .max(),
         }
     }
 }

@@ -62,6 +62,7 @@ fn create_state(index: u64) -> MemberState {
         epoch_id: None,
         applied_lsn: 0,
         repaired_end: None,
+        reports_repaired_end: true,
         voter_sets: Vec::new(),
         is_trusted_copy: false,
         is_serving: true,
