@@ -6,3 +6,4 @@
 - **Fix:** if such a supporter has another address than the log or a later vote names, the last call to that address must have got an answer or a refusal. Otherwise the promotion needs `--accept-data-loss`, and jumps.
 - **Test:** `clone_that_runs_as_a_follower_proves_no_promotion_lossless_for_an_unreachable_original`, which failed before the fix. Both of the tester's scripts pass.
 - **Cost:** a former primary that has moved from an unreachable host, and has not served since, needs `--trust-copied-directory` for a lossless promotion.
+- **Wrong advice:** with k = 0, a refusal called followers restarted and advised `--trust-copied-directory` for them, although only the primary's process counts. It now mentions only a restarted primary. `refused_asynchronous_promotion_calls_no_follower_restarted` failed before.

@@ -83,6 +83,18 @@ fn describe_voters(support: &Support<'_>, membership: &Membership) -> String {
         ),
         false => "a majority with the primary, as replication is asynchronous".to_owned(),
     };
+    // An asynchronous proof depends on the process of the primary only.
+    let has_restarted_primary =
+        (tally.list_voters(Standing::Restarted)).any(|peer| peer.node_id == membership.primary_id);
+    let restarts = if membership.is_synchronous() {
+        describe_restarts(&tally)
+    } else if has_restarted_primary {
+        "; all voters and followers are needed because the restarted primary may have an old disk, \
+         unless its data directory is current and it is started with --trust-copied-directory"
+            .to_owned()
+    } else {
+        String::new()
+    };
     let earlier_voters = support.list_missing_earlier_voters();
     let earlier_requirement = match earlier_voters.is_empty() {
         true => String::new(),
@@ -94,11 +106,10 @@ fn describe_voters(support: &Support<'_>, membership: &Membership) -> String {
     };
     format!(
         "{} of {} voters answered (missing: {}); a lossless promotion needs \
-         {requirement}{}{earlier_requirement}",
+         {requirement}{restarts}{earlier_requirement}",
         support.count_voters(membership),
         membership.voters.len(),
         tally.list_missing_addresses().join(", "),
-        describe_restarts(&tally)
     )
 }
 
