@@ -30,6 +30,13 @@ const UNREACHABLE_ERROR_KINDS: [io::ErrorKind; 4] = [
     io::ErrorKind::NetworkDown,
 ];
 
+/// Returns whether `error` does not show if a process listens at the address of the call. Without a
+/// file descriptor, the call has not even left this host.
+fn is_unreachable_error(error: &io::Error) -> bool {
+    UNREACHABLE_ERROR_KINDS.contains(&error.kind())
+        || matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
+}
+
 const FILE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What the caller of [`Supervisor::poll`] must do before it polls again.
@@ -155,7 +162,7 @@ impl Supervisor {
     }
 
     /// Takes the result of a [`SupervisorStep::StartCall`]. The error of a call that got neither an
-    /// answer nor a refusal must have one of the `UNREACHABLE_ERROR_KINDS`.
+    /// answer nor a refusal must satisfy `is_unreachable_error`.
     pub fn finish_call(&mut self, now: Duration, id: CallId, result: io::Result<Message>) {
         match id {
             CallId::Probe => {
@@ -170,8 +177,7 @@ impl Supervisor {
             }
             CallId::Survey(call_number) => {
                 let call = self.survey.record_result(now, call_number, &result);
-                let is_unreachable = (result.as_ref())
-                    .is_err_and(|error| UNREACHABLE_ERROR_KINDS.contains(&error.kind()));
+                let is_unreachable = result.as_ref().is_err_and(is_unreachable_error);
                 self.node.record_reachability(&call.address, is_unreachable);
                 let may_be_original = match &result {
                     Ok(Message::Response(state)) => {

@@ -7,6 +7,8 @@ use waybill_replication::{Role, State};
 
 use crate::cluster::{Cluster, PRIMARY};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster};
+use crate::machine::run_stages;
+use crate::support::{format_put, submit_command};
 
 const SETTLING_TIME: Duration = Duration::from_secs(3);
 const FOLLOWERS: [usize; 2] = [1, 2];
@@ -57,6 +59,36 @@ fn clone_waits_for_an_unreachable_original() {
         cluster.wait_until(|cluster| cluster.get_status(clone).role == Role::Follower);
         assert_eq!(cluster.wait_for_primary(), PRIMARY);
     }
+}
+
+#[test]
+fn clone_without_file_descriptors_waits_for_its_previous_address() {
+    for error_code in [libc::EMFILE, libc::ENFILE] {
+        let (mut cluster, clone) = create_cluster_with_clone();
+        cluster.set_reachable(PRIMARY, false);
+        cluster.machines[clone].call_os_error = Some(error_code);
+        cluster.start_node(clone).unwrap();
+        cluster.run_for(SETTLING_TIME);
+        cluster.assert_node_waits(clone, "the previous address");
+
+        // An ordinary move continues at the first refusal.
+        cluster.crash_node(PRIMARY);
+        cluster.machines[clone].call_os_error = None;
+        assert_eq!(cluster.wait_for_primary(), clone);
+    }
+}
+
+/// Open bug: `journal/bug-clone-leads-beside-original.md`.
+#[test]
+#[should_panic(expected = "two primaries accept writes")]
+fn clone_whose_calls_to_its_original_are_reset_accepts_no_write() {
+    let (mut cluster, clone) = create_cluster_with_clone();
+    cluster.set_reachable(PRIMARY, false);
+    cluster.machines[clone].call_error_kind = ErrorKind::ConnectionReset;
+    cluster.start_node(clone).unwrap();
+    cluster.run_for(2 * SETTLING_TIME);
+    assert!(is_writable(&cluster, PRIMARY));
+    assert!(!is_writable(&cluster, clone), "two primaries accept writes");
 }
 
 #[test]
@@ -126,4 +158,94 @@ fn clone_that_runs_as_a_follower_proves_no_promotion_lossless_for_an_unreachable
         let change = cluster.run_admin_command(candidate, FORCE_PROMOTE).unwrap();
         assert!(change.may_lose_commits);
     }
+}
+
+#[test]
+fn refused_asynchronous_promotion_calls_no_follower_restarted() {
+    let mut cluster = create_cluster(FOLLOWERS.len(), 0);
+    cluster.run_for(SETTLING_TIME);
+    cluster.crash_node(PRIMARY);
+    cluster.restart_node(FOLLOWERS[1], None);
+    cluster.run_for(SETTLING_TIME);
+    let error = cluster
+        .run_admin_command(FOLLOWERS[0], PROMOTE)
+        .unwrap_err()
+        .to_string();
+    assert!(error.contains("2 of 3 voters answered"), "{error}");
+    assert!(!error.contains("restarted"), "{error}");
+    assert!(!error.contains("--trust-copied-directory"), "{error}");
+}
+
+/// Promotes a clone of a follower, whose original runs and is refused as a duplicate. Returns the
+/// index of the clone.
+fn promote_clone_of_follower() -> (Cluster, usize) {
+    let mut cluster = create_cluster(FOLLOWERS.len(), 0);
+    cluster.run_for(SETTLING_TIME);
+    cluster.crash_node(FOLLOWERS[0]);
+    let disk = cluster.machines[FOLLOWERS[0]].disk.clone_disk();
+    let clone = cluster.add_machine(disk, Some(PRIMARY));
+    for index in [clone, FOLLOWERS[0]] {
+        cluster.start_node(index).unwrap();
+        cluster.run_for(SETTLING_TIME);
+    }
+    cluster.run_admin_command(clone, PROMOTE).unwrap();
+    cluster.run_for(SETTLING_TIME);
+    (cluster, clone)
+}
+
+#[test]
+fn twin_of_a_promoted_follower_proves_no_promotion_lossless() {
+    let (mut cluster, clone) = promote_clone_of_follower();
+    for machine in &mut cluster.machines {
+        machine.call_error_kind = ErrorKind::TimedOut;
+    }
+    cluster.set_reachable(clone, false);
+    let result = cluster.run_admin_command(PRIMARY, PROMOTE);
+    assert!(is_writable(&cluster, clone));
+    let error = result.unwrap_err();
+    assert!(error.to_string().contains("may be a clone"), "{error}");
+}
+
+#[test]
+fn twin_of_a_promoted_follower_does_not_resume_beside_it() {
+    let (mut cluster, clone) = promote_clone_of_follower();
+    for machine in &mut cluster.machines {
+        machine.call_error_kind = ErrorKind::TimedOut;
+    }
+    cluster.set_reachable(clone, false);
+    cluster.run_for(4 * SETTLING_TIME);
+    assert!(is_writable(&cluster, clone));
+    assert!(
+        !is_writable(&cluster, FOLLOWERS[0]),
+        "two primaries accept writes"
+    );
+}
+
+/// Open bug: `journal/bug-refused-twin-resumes-as-primary.md`.
+#[test]
+#[should_panic(expected = "the primary lacks an acknowledged commit")]
+fn twin_of_a_promoted_follower_loses_no_commit_during_a_restart_of_that_primary() {
+    let (mut cluster, clone) = promote_clone_of_follower();
+    // No follower receives this commit.
+    let database = cluster.get_node(clone).get_writable().unwrap();
+    drop(submit_command(
+        &database,
+        &format!("COMMIT - {}", format_put("acknowledged", 10)),
+    ));
+    run_stages(&database);
+    drop(database);
+    let acknowledged = cluster.get_database(clone).get_appended_position();
+    assert_eq!(
+        cluster.get_database(clone).get_applied_lsn(),
+        acknowledged.lsn
+    );
+    cluster.crash_node(clone);
+    cluster.run_for(2 * SETTLING_TIME);
+    cluster.start_node(clone).unwrap();
+    cluster.run_for(2 * SETTLING_TIME);
+    assert_eq!(
+        cluster.wait_for_primary(),
+        clone,
+        "the primary lacks an acknowledged commit"
+    );
 }

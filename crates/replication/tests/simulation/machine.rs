@@ -35,6 +35,8 @@ pub struct Machine {
     pub is_supervisor_stalled: bool,
     /// The error of a call from this machine that opens no connection.
     pub call_error_kind: io::ErrorKind,
+    /// An OS error code that replaces `call_error_kind`.
+    pub call_os_error: Option<i32>,
     /// Whether answers to its calls end before `repaired_end`, as those of an earlier release do.
     pub has_legacy_peers: bool,
     pub state: Option<Arc<NodeState>>,
@@ -112,6 +114,7 @@ impl Machine {
             is_log_stalled: false,
             is_supervisor_stalled: false,
             call_error_kind: io::ErrorKind::ConnectionRefused,
+            call_os_error: None,
             has_legacy_peers: false,
             state: None,
             clock: Arc::new(VirtualClock {
@@ -236,7 +239,11 @@ impl Machine {
                 SupervisorStep::StartJob(job) => self.jobs.push_back(job),
                 SupervisorStep::StartCall(call) => match connect(call.address.clone()) {
                     Some(connection) => self.calls.push((call, connection)),
-                    None => supervisor.finish_call(now, call.id, Err(self.call_error_kind.into())),
+                    None => {
+                        let error = (self.call_os_error)
+                            .map_or(self.call_error_kind.into(), io::Error::from_raw_os_error);
+                        supervisor.finish_call(now, call.id, Err(error));
+                    }
                 },
             }
         }
