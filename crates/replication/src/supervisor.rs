@@ -292,6 +292,19 @@ impl Supervisor {
         state.peer.node_id == self.node.get_record().node_id && state.process != self.node.process
     }
 
+    /// Returns whether `state` is a twin of this follower that serves a later asynchronous term at
+    /// another address. With its node id, this node would replace it during its next restart.
+    fn is_promoted_twin(&self, state: &MemberState) -> bool {
+        matches!(self.role_state, RoleState::Follow(_))
+            && self.is_twin(state)
+            && state.role == ReportedRole::Primary
+            && state.is_serving
+            && !state.is_synchronous
+            && state.peer.address != self.node.options.advertise_address
+            && (state.log.zip(self.node.get_database()))
+                .is_some_and(|(log, database)| log.term > get_log_rank(&database).term)
+    }
+
     fn handle_answer(&mut self, now: Duration, call: &StartedCall, state: &MemberState) {
         self.node.record_addresses(state);
         if state.is_empty() && !call.confirms_position {
@@ -310,6 +323,9 @@ impl Supervisor {
             self.is_twin(state) && self.node.update_startup_check(|_| ()).is_some();
         if !awaits_ballot {
             self.handle_term(now, &state.peer, state.term);
+        }
+        if self.is_promoted_twin(state) {
+            self.follower.replace_node_id();
         }
         let RoleState::Lead(leader) = &mut self.role_state else {
             // A known copy has taken a new node id as it stepped down, and may enroll.

@@ -128,10 +128,16 @@ impl Follower {
     /// Takes a new node id, unless this node is the original and has a database.
     pub fn replace_cloned_node_id(&self) {
         let address = Some(self.node.options.advertise_address.clone());
-        let has_database = self.node.get_database().is_some();
-        if has_database && self.node.get_record().original_address == address {
-            return;
+        if self.node.get_database().is_none() || self.node.get_record().original_address != address
+        {
+            self.replace_node_id();
         }
+    }
+
+    /// Leaves the current node id to the other process that has it.
+    pub fn replace_node_id(&self) {
+        let address = Some(self.node.options.advertise_address.clone());
+        let has_database = self.node.get_database().is_some();
         let node_id = NodeId(self.node.shared.lock().random.random());
         tracing::warn!(%node_id, "another disk has had this node id; taking a new node id");
         self.node.set_resumption(None);

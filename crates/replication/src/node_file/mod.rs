@@ -105,7 +105,8 @@ pub(crate) struct NodeRecord {
     pub primary: Option<Peer>,
     pub resumption: Option<Resumption>,
     /// The address at which `node_id` was first used or last logged. Of two processes with that id,
-    /// only one at another address takes a new id, so the original can outlive its clone.
+    /// only one at another address takes a new id, so the original can outlive its clone,
+    /// unless the clone becomes an asynchronous primary.
     pub original_address: Option<String>,
     /// Whether the node has taken a new id because another running process had its id.
     pub is_clone: bool,

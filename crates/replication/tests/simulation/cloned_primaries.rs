@@ -176,9 +176,9 @@ fn refused_asynchronous_promotion_calls_no_follower_restarted() {
     assert!(!error.contains("--trust-copied-directory"), "{error}");
 }
 
-/// Promotes a clone of a follower, whose original runs and is refused as a duplicate. Returns the
-/// index of the clone.
-fn promote_clone_of_follower() -> (Cluster, usize) {
+/// Promotes a clone of a follower, whose original runs and is refused as a duplicate. If
+/// `is_original_isolated`, that is cut off from before the promotion. Returns the index of the clone.
+fn promote_clone_of_follower(is_original_isolated: bool) -> (Cluster, usize) {
     let mut cluster = create_cluster(FOLLOWERS.len(), 0);
     cluster.run_for(SETTLING_TIME);
     cluster.crash_node(FOLLOWERS[0]);
@@ -188,31 +188,39 @@ fn promote_clone_of_follower() -> (Cluster, usize) {
         cluster.start_node(index).unwrap();
         cluster.run_for(SETTLING_TIME);
     }
+    if is_original_isolated {
+        cluster.set_reachable(FOLLOWERS[0], false);
+    }
     cluster.run_admin_command(clone, PROMOTE).unwrap();
     cluster.run_for(SETTLING_TIME);
     (cluster, clone)
 }
 
-#[test]
-fn twin_of_a_promoted_follower_proves_no_promotion_lossless() {
-    let (mut cluster, clone) = promote_clone_of_follower();
+/// Cuts off the machine at `index`, so that calls to it time out, and reconnects its twin.
+fn isolate_promoted_clone(cluster: &mut Cluster, index: usize) {
     for machine in &mut cluster.machines {
         machine.call_error_kind = ErrorKind::TimedOut;
     }
-    cluster.set_reachable(clone, false);
-    let result = cluster.run_admin_command(PRIMARY, PROMOTE);
-    assert!(is_writable(&cluster, clone));
-    let error = result.unwrap_err();
-    assert!(error.to_string().contains("may be a clone"), "{error}");
+    cluster.set_reachable(index, false);
+    cluster.set_reachable(FOLLOWERS[0], true);
+}
+
+#[test]
+fn twin_of_a_promoted_follower_proves_no_promotion_lossless() {
+    for candidate in [PRIMARY, FOLLOWERS[0]] {
+        let (mut cluster, clone) = promote_clone_of_follower(true);
+        isolate_promoted_clone(&mut cluster, clone);
+        let result = cluster.run_admin_command(candidate, PROMOTE);
+        assert!(is_writable(&cluster, clone));
+        let error = result.unwrap_err();
+        assert!(error.to_string().contains("may be a clone"), "{error}");
+    }
 }
 
 #[test]
 fn twin_of_a_promoted_follower_does_not_resume_beside_it() {
-    let (mut cluster, clone) = promote_clone_of_follower();
-    for machine in &mut cluster.machines {
-        machine.call_error_kind = ErrorKind::TimedOut;
-    }
-    cluster.set_reachable(clone, false);
+    let (mut cluster, clone) = promote_clone_of_follower(true);
+    isolate_promoted_clone(&mut cluster, clone);
     cluster.run_for(4 * SETTLING_TIME);
     assert!(is_writable(&cluster, clone));
     assert!(
@@ -221,25 +229,20 @@ fn twin_of_a_promoted_follower_does_not_resume_beside_it() {
     );
 }
 
-/// Open bug: `journal/bug-refused-twin-resumes-as-primary.md`.
-#[test]
-#[should_panic(expected = "the primary lacks an acknowledged commit")]
-fn twin_of_a_promoted_follower_loses_no_commit_during_a_restart_of_that_primary() {
-    let (mut cluster, clone) = promote_clone_of_follower();
-    // No follower receives this commit.
+/// Restarts a promoted clone after a commit that no follower receives. It must lead again.
+fn assert_promoted_clone_survives_restart(is_original_isolated: bool) {
+    let (mut cluster, clone) = promote_clone_of_follower(is_original_isolated);
     let database = cluster.get_node(clone).get_writable().unwrap();
+    let previous_lsn = database.get_applied_lsn();
     drop(submit_command(
         &database,
         &format!("COMMIT - {}", format_put("acknowledged", 10)),
     ));
     run_stages(&database);
+    assert_eq!(database.get_applied_lsn(), previous_lsn + 1);
     drop(database);
-    let acknowledged = cluster.get_database(clone).get_appended_position();
-    assert_eq!(
-        cluster.get_database(clone).get_applied_lsn(),
-        acknowledged.lsn
-    );
     cluster.crash_node(clone);
+    cluster.set_reachable(FOLLOWERS[0], true);
     cluster.run_for(2 * SETTLING_TIME);
     cluster.start_node(clone).unwrap();
     cluster.run_for(2 * SETTLING_TIME);
@@ -248,4 +251,18 @@ fn twin_of_a_promoted_follower_loses_no_commit_during_a_restart_of_that_primary(
         clone,
         "the primary lacks an acknowledged commit"
     );
+    cluster
+        .wait_until(|cluster| cluster.get_database(FOLLOWERS[0]).get_applied_lsn() > previous_lsn);
+}
+
+#[test]
+fn twin_of_a_promoted_follower_loses_no_commit_during_a_restart_of_that_primary() {
+    assert_promoted_clone_survives_restart(false);
+}
+
+/// Open bug: `journal/bug-refused-twin-resumes-as-primary.md`.
+#[test]
+#[should_panic(expected = "the primary lacks an acknowledged commit")]
+fn twin_that_missed_the_promotion_loses_no_commit_during_a_restart_of_that_primary() {
+    assert_promoted_clone_survives_restart(true);
 }
