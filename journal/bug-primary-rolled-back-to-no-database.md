@@ -6,4 +6,5 @@
 - **Fix:** with k = 0, a follower whose primary's address answers without a database says so in `progress`, and names the forced promotion. That also covers an emptied disk. The simulation counts a primary without a database as lost, asserts the advice and 60 s without a commit, and then takes the existing step. The forced promotion needed no change, and the seed passed with it.
 - **Test:** `promotion_is_advised_and_forced_after_the_primary_has_lost_its_database`, with two and three nodes, with the old id and a new one. It failed without the fix, and replaces an expected failure that ran the seed.
 - **Wrong guess:** the first fix read the answers of the current survey. A late answer is missing there, so the advice was absent in a third of the polls. It now uses the last finished call.
+- **A regression of the advice:** an independent tester (a model) had a follower miss a switchover. It took the emptied former primary for the lost one, although the successor was only stopped. The advised command was refused for lack of a majority. The message now names the silent voters first; `follower_that_missed_a_switchover_names_the_stopped_successor` fails without that.
 - **Cost:** none; only a message changes.

@@ -556,10 +556,18 @@ fn describe_unfinished_promotion(survey: &Survey, support: &Support<'_>) -> Stri
 fn describe_empty_primary(membership: &Membership, survey: &Survey) -> Option<String> {
     let primary = membership.find_voter(membership.primary_id)?;
     survey.has_empty_node(&primary.address).then(|| {
+        let silent_addresses: Vec<&str> = (membership.voters.iter())
+            .map(|voter| voter.address.as_str())
+            .filter(|address| survey.has_failed(address))
+            .collect();
+        let first_step = match silent_addresses.join(", ") {
+            addresses if addresses.is_empty() => addresses,
+            addresses => format!("start {addresses} first, which may be a later primary; else "),
+        };
         format!(
             "waiting for the primary, whose last commits no follower may hold, but {} answers \
-             without a database; start the primary on its current disk, or if that disk is lost, \
-             run `waybill promote --accept-data-loss` on a follower",
+             without a database; {first_step}start the primary on its current disk, or if that \
+             disk is lost, run `waybill promote --accept-data-loss` on a follower",
             primary.address
         )
     })

@@ -242,6 +242,24 @@ fn primary_that_has_voted_for_a_lost_candidate_waits_for_a_forced_promotion() {
 }
 
 #[test]
+fn follower_that_missed_a_switchover_names_the_stopped_successor() {
+    let (mut cluster, successor, follower) = (create_cluster(2, 0), 1, 2);
+    cluster.crash_node(follower);
+    cluster.run_admin_command(successor, PROMOTE).unwrap();
+    let lsn = commit_row(&mut cluster, successor, "acknowledged");
+    let address = successor.to_string();
+    cluster.crash_node(successor);
+    cluster.machines[PRIMARY].options.follow = Some(address.clone());
+    cluster.restart_node(PRIMARY, Some(FaultFileSystem::with_seed(7)));
+    cluster.start_node(follower).unwrap();
+    cluster.assert_node_waits(follower, &format!("start {address} first"));
+    cluster.start_node(successor).unwrap();
+    cluster.assert_node_waits(successor, "member remove --lost");
+    cluster.declare_lost(successor, PRIMARY);
+    cluster.wait_until(|cluster| cluster.get_database(follower).get_applied_lsn() >= lsn);
+}
+
+#[test]
 fn interrupted_switchover_names_the_lost_voter_that_it_waits_for() {
     let mut cluster = create_cluster(2, 0);
     let node_id = cluster.get_status(2).node_id;
