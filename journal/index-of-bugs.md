@@ -7,6 +7,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A node at a member's address answered for that member](bug-address-answers-for-member.md)
 - [An applied commit counted as blocked](bug-applied-commit-counts-as-blocked.md)
 - [An enrollment, a resignation or an election during a change of voters gave one term two primaries](bug-automatic-actions-during-voter-change.md)
+- [A repository without its database id accepted a restored database](bug-backup-adopts-restored-database.md)
 - [A backup exited with 0 although a needed object was damaged](bug-backup-audit-skips-objects.md)
 - [A continuous backup whose first discovery failed never changed nodes](bug-backup-discovers-only-once.md)
 - [A backup gave up its end before the new history had replaced it](bug-backup-end-moves-back.md)
@@ -21,6 +22,8 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A checkpoint's upload paused the log's](bug-checkpoint-upload-pauses-log.md)
 - [A client kept the database of the only node that answered at its start](bug-client-pins-minority-database.md)
 - [`member remove --lost` was refused although a clone could replace the voter](bug-clone-cannot-replace-lost-voter.md)
+- [A clone of an asynchronous primary led the same term as its original](bug-clone-leads-beside-original.md)
+- [A follower with the node id of a cut-off primary proved a promotion lossless](bug-clone-proves-promotion-lossless.md)
 - [A clone voted in place of its original, and a switchover lost commits](bug-clone-votes-for-its-original.md)
 - [`cluster` waited silently for a node that it would never start](bug-cluster-waits-silently.md)
 - [A burst of cold reads made cached reads fail](bug-cold-reads-refuse-cached-reads.md)
@@ -31,7 +34,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [Commits were acknowledged behind reported log damage](bug-commits-behind-reported-log-damage.md)
 - [Concurrent exports left files of two snapshots](bug-concurrent-exports-mix-files.md)
 - [A damaged segment hid all later log from the scrub](bug-damaged-segment-hides-later-damage.md)
-- [A voter that cannot checkpoint past log damage blocks commits after another's restart](bug-damaged-voter-blocks-confirmation.md)
+- [A voter that could not checkpoint past log damage blocked commits after another's restart](bug-damaged-voter-blocks-confirmation.md)
 - [Three flipped bits trimmed acknowledged commits](bug-damaged-witness-block-hides-damage.md)
 - [Delayed frames forked a follower after it had confirmed a rolled-back primary](bug-delayed-frames-fork-follower.md)
 - [An abandoned attempt of a schema change undid a later one](bug-delayed-schema-change.md)
@@ -52,6 +55,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [`TABLE.EXPIRE` refused a table named `after`](bug-expiry-of-table-named-after.md)
 - [Every `export` and `tail` failed while a follower seeded](bug-export-fails-beside-seeding-follower.md)
 - [A copy from an export could not apply an expiry](bug-export-lacks-versions.md)
+- [An export exited with 0 although its output was deleted, or had another name](bug-export-misplaces-output.md)
 - [An export replaced files that it should have kept](bug-export-replaces-files.md)
 - [`export` and `tail` skipped their freshness check](bug-export-skips-freshness-check.md)
 - [Some exports did not import back](bug-exports-do-not-import-back.md)
@@ -90,6 +94,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A merging import made a row too large to update](bug-import-merge-exceeds-row-limit.md)
 - [An open import merged into a table that logs whole rows](bug-import-merges-after-setlog.md)
 - [Repeated merges in one import exhausted the memory of all nodes](bug-import-merges-exhaust-memory.md)
+- [An import was refused if its table names exceeded 4 KiB together](bug-import-refuses-long-table-list.md)
 - [An interrupted `repair --reseed` led to the deletion of the old files](bug-interrupted-reseed-deletes-files.md)
 - [An LSN jump hid a fork from a backup](bug-jump-hides-fork-from-backup.md)
 - [The pipe of a killed export imported as complete](bug-killed-export-imports-as-complete.md)
@@ -132,7 +137,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A piped import was aborted while its comparison waited for memory](bug-piped-import-times-out-in-comparison.md)
 - [A pipelined `READ MINLSN` or `FEED.READ` got no reply allowance](bug-pipelined-read-gets-no-allowance.md)
 - [A rolled-back primary was a member of its own follower set](bug-primary-is-its-own-follower.md)
-- [A primary that is rolled back to a disk without a database leaves two waiting followers](bug-primary-rolled-back-to-no-database.md)
+- [Followers of an asynchronous primary without a database advised no step](bug-primary-rolled-back-to-no-database.md)
 - [A burst of HTTPS probes evicted itself](bug-probe-burst-evicts-itself.md)
 - [A continuous backup could leave a healthy node](bug-probe-replaces-healthy-node.md)
 - [A promotion that needs a seed leaves the candidate in `reseeding`](bug-promotion-abandons-seed.md)
@@ -155,12 +160,14 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [Reads never reached the primary](bug-reads-never-reach-primary.md)
 - [Reads and waits kept using a database that a re-seed had replaced](bug-reads-use-replaced-database.md)
 - [`restore --time` was refused with only an LSN](bug-refused-time-names-only-an-lsn.md)
+- [The refused twin of a promoted follower replaced it during a restart](bug-refused-twin-resumes-as-primary.md)
 - [Three releases reported version 0.1.0](bug-releases-share-a-version.md)
 - [SIGHUP replaced a valid certificate with an expired one](bug-reload-installs-expired-certificate.md)
 - [A restart did not wait for a follower that had once been removed](bug-removed-follower-is-not-awaited.md)
 - [The removal of a cut-off voter let a deposed primary pass `MAXLAG`](bug-removed-voter-leaves-lease.md)
 - [`repair` found no damage in a directory that recovery rejects](bug-repair-accepts-foreign-files.md)
 - [`repair` discarded the log before the checkpoint](bug-repair-discards-retained-log.md)
+- [A repair of the primary asked only the listed follower](bug-repair-misses-followers.md)
 - [`repair` refused a former primary with uncommitted frames](bug-repair-replaces-uncommitted-frames.md)
 - [`repair` salvaged frames that a rejoin had discarded](bug-repair-salvages-discarded-frames.md)
 - [A repair without a witness dropped frames that a follower had](bug-repair-stops-early.md)
@@ -214,6 +221,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [The row of a stalled commit expired young](bug-stalled-commit-expires-young.md)
 - [A primary with a hung disk stayed if it had to write its node file](bug-stalled-primary-stays.md)
 - [One voter with a hung disk blocked every election](bug-stalled-voter-blocks-election.md)
+- [A continuous backup that was stopped without a node did not report its end](bug-stopped-backup-names-no-end.md)
 - [The successor of a pending rise of k commits beside a promoted node](bug-successor-forgets-earlier-voters.md)
 - [A promoted primary waited for a voter that was gone long ago](bug-successor-waits-for-dropped-voter.md)
 - [Superseded operands never counted as garbage](bug-superseded-operands.md)
@@ -224,7 +232,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [`tail` ignored a signal until its first page arrived](bug-tail-ignores-signal-before-first-page.md)
 - [`tail --once` failed forever after a selected table was dropped](bug-tail-once-dropped-table.md)
 - [`tail --once` did not end while imports followed each other](bug-tail-once-never-ends.md)
-- [`tail` skips commits since its launch that are truncated before its start](bug-tail-skips-truncated-start.md)
+- [`tail` skipped commits since its launch that were truncated before its start](bug-tail-skips-truncated-start.md)
 - [`tail` missed its first 5 s of commits beside a frozen follower](bug-tail-starts-late.md)
 - [A deposed primary's acknowledgements passed through a moved address](bug-term-of-a-moved-address.md)
 - [Unfinished TLS handshakes exceeded the memory limit](bug-tls-handshakes-exceed-memory-limit.md)
