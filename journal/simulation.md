@@ -129,6 +129,14 @@ At that timeout, a run also forces a promotion if no declaration can restore a q
 that no commit was acknowledged for 60 s, and that synchronous voters, or the followers of a primary without a database, advise the step. All forced promotions together
 may occur in 5 of 100 seeds. The limits apply to the seeds of `tests/seeds.rs`.
 
+The promotion of a node without a vote is a change of voters too, [in the product](bug-successor-forgets-earlier-voters.md) and in the precondition of `VoterChange`.
+The latter lacked it, so `old-disks` 3001006610 at ec95457 got no step for that wait, and failed with `Progress`.
+
+**One violation was not reproduced.** In a sweep at 66a8b10, `failover` 2802000237 reported that a `VoterChange` wait had ended without the operator.
+The same binary passed that seed in eight runs alone and in two sweeps of its neighbours, so something outside the seed can change a run; we did not find what.
+The message suggests an error of the check, but that is unconfirmed. After a restart of the primary, the check counts each change since the last convergence as pending again,
+although the primary may have stored that it settled. The primary had enrolled a further voter since, and named the lost one only because a second voter was absent.
+
 Two seeds of `old-disks` led to the last two rows. Both are historical, and `waits/tests.rs` has their histories.
 
 - **1200005628 at 886052a:** the only earlier voting follower was emptied before it held a change of voters, so its replacement did not enroll.

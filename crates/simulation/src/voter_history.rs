@@ -91,12 +91,19 @@ impl VoterHistory {
         if earlier.primary_id != later.primary_id {
             self.changes.clear();
         }
-        let [earlier_ids, later_ids] = [earlier, later].map(|membership| {
+        let [mut earlier_ids, later_ids] = [earlier, later].map(|membership| {
             (membership.voters.iter().map(|peer| peer.node_id))
                 .filter(|&node_id| node_id != later.primary_id)
                 .collect::<BTreeSet<_>>()
         });
-        if was_asynchronous && (earlier_ids != later_ids || later.is_synchronous()) {
+        // The promotion of a node without a vote makes it a voter. The old primary was no follower.
+        let is_new_voter =
+            !earlier.is_synchronous() && earlier.find_voter(later.primary_id).is_none();
+        if is_new_voter {
+            earlier_ids.remove(&earlier.primary_id);
+        }
+        let is_change = is_new_voter || earlier_ids != later_ids || later.is_synchronous();
+        if was_asynchronous && is_change {
             self.changes.push(Change {
                 lsn,
                 missing_ids: earlier_ids.clone(),

@@ -81,6 +81,29 @@ fn loss_is_declared_only_for_a_voter_that_has_not_acknowledged_a_change() -> Res
 }
 
 #[test]
+fn loss_is_declared_for_a_voter_that_has_not_acknowledged_the_promotion_of_a_non_voter() -> Result {
+    let mut cluster = create_cluster()?;
+    let address = cluster.world.settings.format_address(SPARE);
+    cluster.submit_to_primary(AdminCommand::RemoveVoter(address));
+    cluster.run_for(Duration::from_millis(500))?;
+    cluster.request_promotion(SPARE);
+    while cluster.machines[SPARE].get_status().map(|it| it.role) != Some(Role::Primary) {
+        assert!(cluster.world.get_time() < Duration::from_secs(60));
+        cluster.run_steps(1)?;
+    }
+    cluster.crash_node(LOST, CrashKind::Kill)?;
+    cluster.machines[LOST].suspended_until = Duration::MAX;
+    cluster.run_for(Duration::from_millis(500))?;
+    destroy_disk(&mut cluster)?;
+    cluster.machines[LOST].suspended_until = Duration::ZERO;
+    cluster.run_without_load_until("the primary has its lease", |cluster| {
+        (cluster.machines[SPARE].get_status()).is_some_and(|status| status.lag.is_zero())
+    })?;
+    assert_eq!(count_steps(&cluster, WaitKind::VoterChange), 1);
+    cluster.check_liveness()
+}
+
+#[test]
 fn committed_declaration_is_repeated_only_after_a_restart_of_its_recipient() -> Result {
     let mut cluster = create_cluster()?;
     let lost_id = cluster.machines[LOST].get_status().unwrap().node_id;
