@@ -34,6 +34,7 @@ the one-way latency of that request. An independent tester (a model) showed that
 The tests are `tail_finds_the_commits_since_its_launch_although_its_clock_is_ahead`, which was an expected failure, and
 `tail_finds_the_commits_since_its_launch_on_a_follower_whose_primary_has_another_time`. Nodes of earlier releases report no time, so with them only the local clock counts.
 A commit whose time is before the launch on both clocks is still taken for an earlier one. That needs a local clock that is ahead, and also a step of the primary's during the start.
+That is the expected failure `tail_finds_the_commits_since_its_launch_although_a_clock_that_is_behind_steps_back`. A pause of over 32 s during the start has no test.
 
 The tests are `tail_prints_what_commits_while_its_only_listed_node_is_silent`, which was an expected failure,
 `tail_starts_between_the_commits_before_and_after_its_launch` and `tail_prints_every_commit_after_its_reported_start`.

@@ -129,7 +129,7 @@ At that timeout, a run also forces a promotion if no declaration can restore a q
 that no commit was acknowledged for 60 s, and that synchronous voters, or the followers of a primary without a database, advise the step. All forced promotions together
 may occur in 5 of 100 seeds. The limits apply to the seeds of `tests/seeds.rs`.
 
-The promotion of a node without a vote is a change of voters too, [in the product](bug-successor-forgets-earlier-voters.md) and in the precondition of `VoterChange`.
+The promotion of a node without a vote is a change of voters too, [in the product](bug-switchover-during-voter-change.md) and in the precondition of `VoterChange`.
 The latter lacked it, so `old-disks` 3001006610 at ec95457 got no step for that wait, and failed with `Progress`.
 
 **One violation was not reproduced.** In a sweep at 66a8b10, `failover` 2802000237 reported that a `VoterChange` wait had ended without the operator.

@@ -137,7 +137,8 @@ impl Layout {
             check_quotes_are_syntax(record, fields, self.delimiter, options)?;
         }
         let unescaped_cells: RowVec<_> = smallvec![OnceCell::new(); fields.len()];
-        encoder.add_row(output, record.line, fields, |index| {
+        let is_literal = |index| options.verbatim && record.is_quoted(index);
+        encoder.add_row(output, record.line, fields, is_literal, |index| {
             let mut cell = decode_text(record.cells.get(index).unwrap_or_default())?;
             if self.is_trimmed {
                 ensure!(

@@ -87,12 +87,14 @@ impl<'a> RowEncoder<'a> {
     }
 
     /// Adds the row that starts at `line`. `get_text` returns the value of the field at an index,
-    /// or `None` for null; it is not called for an ignored field.
+    /// or `None` for null; it is not called for an ignored field. `is_literal` returns whether the
+    /// value at an index is text even if it equals `--null`.
     pub fn add_row<'text>(
         &self,
         output: &mut EncodedRows,
         line: u64,
         fields: &[Field],
+        is_literal: impl Fn(usize) -> bool,
         get_text: impl Fn(usize) -> Result<Option<&'text str>>,
     ) -> Result<()> {
         let mut row = ParsedRow {
@@ -103,7 +105,8 @@ impl<'a> RowEncoder<'a> {
         };
         for (index, field) in fields.iter().enumerate() {
             if !field.is_ignored(self.options) {
-                let result = get_text(index).and_then(|text| self.add_value(&mut row, field, text));
+                let result = get_text(index)
+                    .and_then(|text| self.add_value(&mut row, field, text, is_literal(index)));
                 result.with_context(|| describe_location(line, fields, index))?;
             }
         }
@@ -158,6 +161,7 @@ impl<'a> RowEncoder<'a> {
         row: &mut ParsedRow<'row>,
         field: &Field,
         text: Option<&'row str>,
+        is_literal: bool,
     ) -> Result<()>
     where
         'a: 'row,
@@ -169,9 +173,14 @@ impl<'a> RowEncoder<'a> {
                 text
             }
         });
-        let Some(text) = text.filter(|&text| Some(text) != self.options.null.as_deref()) else {
+        let columns = &self.job.table.columns;
+        let is_integer = |index: usize| columns[index].1 == ColumnType::Int;
+        let is_null = |text: &str| {
+            Some(text) == self.options.null.as_deref()
+                && (!is_literal || field.column_index.is_some_and(is_integer))
+        };
+        let Some(text) = text.filter(|text| !is_null(text)) else {
             ensure!(!field.is_key(), "the key is missing");
-            let columns = &self.job.table.columns;
             row.null_columns
                 .extend(field.column_index.map(|index| &*columns[index].0));
             return Ok(());

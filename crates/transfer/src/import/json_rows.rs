@@ -110,15 +110,21 @@ fn encode_line(
         *fields = (encoder.matcher.match_fields(&names)).with_context(describe_line)?;
     }
     let values: RowVec<_> = members.iter().map(|(_, value)| get_text(value)).collect();
-    encoder.add_row(output, line, fields, |index| match &values[index] {
-        Ok(_) if fields[index].is_key() && is_floating_point(members[index].1) => bail!(
-            "the key {} is a floating-point number, which may have been rounded; write it as \
-             a string or an integer",
-            members[index].1
-        ),
-        Ok(text) => Ok(text.as_deref()),
-        Err(error) => bail!("{error}"),
-    })
+    encoder.add_row(
+        output,
+        line,
+        fields,
+        |_| false,
+        |index| match &values[index] {
+            Ok(_) if fields[index].is_key() && is_floating_point(members[index].1) => bail!(
+                "the key {} is a floating-point number, which may have been rounded; write it as \
+                 a string or an integer",
+                members[index].1
+            ),
+            Ok(text) => Ok(text.as_deref()),
+            Err(error) => bail!("{error}"),
+        },
+    )
 }
 
 fn parse_members(line: &[u8]) -> Result<RowVec<(Text<'_>, &RawValue)>> {

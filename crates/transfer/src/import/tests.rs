@@ -92,6 +92,23 @@ fn reads_the_same_rows_from_every_dialect() {
 }
 
 #[test]
+fn quoted_null_marker_is_text_only_in_verbatim_csv() {
+    let csv = "key,scan_count,city\na,\"NULL\",\"NULL\"\nb,NULL,NULL\n";
+    let json = "{\"key\":\"a\",\"scan_count\":null,\"city\":\"NULL\"}\n{\"key\":\"b\"}\n";
+    for (file, flags, columns) in [
+        (csv, "--verbatim", &[("city", "NULL".into())][..]),
+        (csv, "", &[]),
+        (json, "--verbatim --erase-missing-columns", &[]),
+    ] {
+        let mut expected = Transaction::new();
+        expected.put("t", "a", columns);
+        expected.put("t", "b", &[]);
+        let result = encode(&COLUMNS, file.as_bytes(), &format!("--null NULL {flags}"));
+        assert_eq!(result, Ok(expected), "{file} {flags}");
+    }
+}
+
+#[test]
 fn keeps_text_that_only_resembles_a_notation() {
     for (cell, text) in [
         ("'s-Hertogenbosch", "'s-Hertogenbosch"),

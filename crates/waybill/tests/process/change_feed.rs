@@ -628,6 +628,25 @@ fn tail_finds_the_commits_since_its_launch_although_its_clock_is_ahead() {
 }
 
 #[test]
+#[should_panic(expected = "tail has started elsewhere")]
+fn tail_finds_the_commits_since_its_launch_although_a_clock_that_is_behind_steps_back() {
+    wait_until("tail gets its first answer", || {
+        let directory = tempfile::tempdir().unwrap();
+        let mut primary = Node::create_primary("");
+        primary.kill();
+        let offset_path = preload_clock_library(&mut primary, &directory);
+        overwrite_bytes(&offset_path, 0, &(-3600_i64).to_ne_bytes());
+        primary.start();
+        let mut connection = primary.connect();
+        check_delayed_tail(&primary.address, || {
+            let lsn = connection.execute_for_number("COMMIT - PUT t a 0");
+            overwrite_bytes(&offset_path, 0, &(-7200_i64).to_ne_bytes());
+            vec![lsn]
+        })
+    });
+}
+
+#[test]
 fn tail_fails_if_a_commit_since_its_launch_is_truncated() {
     // A truncation that is still in progress can make a run fail by chance.
     let mut run_count = 0;

@@ -272,6 +272,44 @@ fn continuous_backup_ends_after_a_password_change_beside_a_dead_follower() {
 }
 
 #[test]
+#[should_panic(expected = "the backup keeps retrying a refused password")]
+fn continuous_backup_ends_after_a_password_change_beside_its_dead_source() {
+    let (repository, secrets) = (Repository::create(), Secrets::generate());
+    let mut primary = secrets.start_node("");
+    let mut follower = secrets.start_node(&format!("--no-vote --follow {}", primary.address));
+    let options = format!(
+        "--address {},{} {}",
+        primary.address,
+        follower.address,
+        secrets.get_client_options("admin")
+    );
+    let directory = tempfile::tempdir().unwrap();
+    let log_path = directory.path().join("log");
+    let mut command = repository.build_command(&format!("backup --continuous {options}"));
+    let log = std::fs::File::create(&log_path).unwrap();
+    let mut archiver = BackgroundProcess(command.stderr(log).spawn().unwrap());
+    wait_until("the backup has reported to the primary", || {
+        let status = run_command(&mut build_command(&format!("status --json {options}")));
+        status.stdout.contains("backup_lsn")
+    });
+
+    follower.kill();
+    primary.kill();
+    secrets.write_file("admin", "new-password\n");
+    follower.spawn();
+
+    wait_until("the backup exits", || {
+        let log = std::fs::read_to_string(&log_path).unwrap();
+        let is_retry = |line: &&str| line.contains("password") && line.ends_with("retrying");
+        assert!(
+            log.lines().filter(is_retry).count() < 5,
+            "the backup keeps retrying a refused password"
+        );
+        archiver.0.try_wait().unwrap().is_some()
+    });
+}
+
+#[test]
 fn continuous_backup_that_is_stopped_without_a_node_reports_its_end() {
     let (repository, mut primary) = (Repository::create(), Node::create_primary(""));
     let lsn = primary.connect().put_rows("a/", 1);
