@@ -155,6 +155,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [Python lost the outcome of a commit if no thread could start](bug-python-thread-limit.md)
 - [Queued reads kept flushed memtables beyond the memory limit](bug-queued-reads-keep-memtables.md)
 - [The probe of a quota filled the disk once per second](bug-quota-probe-fills-disk.md)
+- [`import --verbatim` turned a quoted null marker into null](bug-quoted-null-marker.md)
 - [Range tombstones were outside the memory limit](bug-range-tombstones-exceed-memory.md)
 - [A read lacked what the same client's feed had delivered](bug-read-misses-own-feed.md)
 - [Reads never reached the primary](bug-reads-never-reach-primary.md)
@@ -175,6 +176,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A node does not start after its disk was filled during several successive stops](bug-repeated-fills-exhaust-reserve-file.md)
 - [A repeated header in another order swapped columns](bug-repeated-header-swaps-columns.md)
 - [Replay of patches to large rows took gigabytes](bug-replay-of-patches-exceeds-memory.md)
+- [The term that a rolled-back primary reports can go back](bug-reported-term-goes-back.md)
 - [After `repair --reseed`, the first primary never seeded itself](bug-reseeded-first-primary-has-no-upstream.md)
 - [A caller's own commit id applies twice after its retention](bug-resend-after-retention.md)
 - [Requests that a low disk allows used up the space that a start needs](bug-resolves-use-up-released-reserve.md)

@@ -132,10 +132,16 @@ may occur in 5 of 100 seeds. The limits apply to the seeds of `tests/seeds.rs`.
 The promotion of a node without a vote is a change of voters too, [in the product](bug-switchover-during-voter-change.md) and in the precondition of `VoterChange`.
 The latter lacked it, so `old-disks` 3001006610 at ec95457 got no step for that wait, and failed with `Progress`.
 
-**One violation was not reproduced.** In a sweep at 66a8b10, `failover` 2802000237 reported that a `VoterChange` wait had ended without the operator.
-The same binary passed that seed in eight runs alone and in two sweeps of its neighbours, so something outside the seed can change a run; we did not find what.
-The message suggests an error of the check, but that is unconfirmed. After a restart of the primary, the check counts each change since the last convergence as pending again,
-although the primary may have stored that it settled. The primary had enrolled a further voter since, and named the lost one only because a second voter was absent.
+Three more errors of the simulation made six seeds fail at 2af8bbd and 155c122. None needed a change of the product.
+
+- **A membership that was never durable** counted as an earlier one (`random` 3201002500 and 3201005958). No node can know it.
+- **A change that may have settled** counted as pending, after a restart of the primary or a declaration. Advice for another reason then began a `VoterChange` wait, which the primary rightly did not keep
+  (`random` 3201003698 and 3201007670, `old-disks` 3300012503). Such a change now begins a wait only if a node reports one for a change of voters, and names no node that exists.
+  A change that was never acknowledged is asserted as before.
+- **The operator added every node at once** after a restart with too few voters (`old-disks` 3300012875). The command for an existing voter could not commit, and kept the primary busy for the others. It now adds only the removed ones.
+
+**One violation was not reproduced.** In a sweep at 66a8b10, `failover` 2802000237 had the message of the second error. The same binary passed that seed in eight runs alone
+and in two sweeps of its neighbours, so something outside the seed can change a run; we did not find what.
 
 Two seeds of `old-disks` led to the last two rows. Both are historical, and `waits/tests.rs` has their histories.
 

@@ -174,9 +174,18 @@ impl Cluster {
             }
         }
         let is_lost = |node_id| nodes.find_node_by_id(node_id).is_none();
+        let is_declared = |node_id| self.declarations.contains_node(&node_id);
+        let is_change_reported = (self.machines.iter().filter_map(Machine::get_status))
+            .filter_map(|status| status.progress)
+            .any(|progress| {
+                // The answer of a node that exists may still end the reported wait.
+                let is_named =
+                    |state: &MemberState| progress.contains(&state.peer.node_id.to_string());
+                progress.contains("change of voters") && !nodes.0.iter().any(is_named)
+            });
         add_wait(
             WaitKind::VoterChange,
-            self.voter_history.list_blocking_ids(is_lost),
+            (self.voter_history).list_blocking_ids(is_lost, is_declared, is_change_reported),
         );
         waits
     }

@@ -40,11 +40,19 @@ impl Cluster {
     /// Adds removed voters again if the primary has restarted with too few for `--sync-followers`.
     pub(crate) fn add_missing_voters(&mut self) {
         let status = (self.find_primary()).and_then(|index| self.machines[index].get_status());
-        if (status.and_then(|status| status.membership)).is_some_and(|membership| {
+        let Some(membership) = (status.and_then(|status| status.membership)).filter(|membership| {
             membership.sync_follower_count >= membership.voters.len()
                 && !membership.removed_ids.is_empty()
-        }) {
-            self.add_all_voters();
+        }) else {
+            return;
+        };
+        for index in 0..self.machines.len() {
+            // The command for a voter cannot commit, and would keep the primary busy for the others.
+            let status = self.machines[index].get_status();
+            if status.is_some_and(|status| membership.find_voter(status.node_id).is_none()) {
+                let address = self.world.settings.format_address(index);
+                self.submit_to_primary(AdminCommand::AddVoter(address));
+            }
         }
     }
 

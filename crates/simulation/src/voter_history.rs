@@ -26,6 +26,7 @@ struct Primary {
     process: Weak<NodeState>,
     term: u64,
     newest: LoggedMembership,
+    durable_lsn: Lsn,
 }
 
 struct Change {
@@ -35,6 +36,8 @@ struct Change {
     missing_ids: BTreeSet<NodeId>,
     /// Whether it was settled at a convergence, so that the primary's disk must know that.
     is_stored: bool,
+    /// Whether it was settled before a restart, so that the primary's disk may know that.
+    may_be_stored: bool,
 }
 
 impl Change {
@@ -61,12 +64,23 @@ impl VoterHistory {
             return;
         };
         let process = Arc::downgrade(node);
-        if let Some(previous) = &self.primary {
+        let durable_lsn = database.get_log().get_durable_position().lsn;
+        if let Some(previous) = &mut self.primary {
             if epoch.term < previous.term {
                 return;
             }
-            if !previous.process.ptr_eq(&process) {
+            let is_same_process = previous.process.ptr_eq(&process);
+            if is_same_process {
+                previous.durable_lsn = durable_lsn;
+            } else if previous.durable_lsn.max(newest.lsn) < previous.newest.lsn {
+                // A crash has dropped a membership that was never durable, so no node knows it.
+                let last_lsn = previous.durable_lsn.max(newest.lsn);
+                self.changes.retain(|change| change.lsn <= last_lsn);
+                previous.newest = newest.clone();
+            }
+            if !is_same_process {
                 for change in self.changes.iter_mut().filter(|change| !change.is_stored) {
+                    change.may_be_stored |= !change.is_pending();
                     change.missing_ids.clone_from(&change.earlier_ids);
                 }
             } else if (previous.term, &previous.newest) == (epoch.term, newest) {
@@ -75,13 +89,15 @@ impl VoterHistory {
                 }
                 return self.record_acknowledgements(machine);
             }
-            self.record_change(&previous.newest.membership.clone(), newest);
+            let earlier = previous.newest.membership.clone();
+            self.record_change(&earlier, newest);
         }
         self.primary = Some(Primary {
             index: machine.index,
             process,
             term: epoch.term,
             newest: newest.clone(),
+            durable_lsn,
         });
     }
 
@@ -109,6 +125,7 @@ impl VoterHistory {
                 missing_ids: earlier_ids.clone(),
                 earlier_ids,
                 is_stored: false,
+                may_be_stored: false,
             });
         }
     }
@@ -150,9 +167,21 @@ impl VoterHistory {
     }
 
     /// Returns the destroyed voters without whose acknowledgements a change stays pending.
-    pub fn list_blocking_ids(&self, is_lost: impl Fn(NodeId) -> bool) -> BTreeSet<NodeId> {
+    /// A change that may have settled, also by a declaration, counts only if a node reports a wait
+    /// for a change.
+    pub fn list_blocking_ids(
+        &self,
+        is_lost: impl Fn(NodeId) -> bool,
+        is_declared: impl Fn(NodeId) -> bool,
+        is_change_reported: bool,
+    ) -> BTreeSet<NodeId> {
         let mut blocking_ids = BTreeSet::new();
         for change in &self.changes {
+            let may_be_settled =
+                change.may_be_stored || change.missing_ids.iter().any(|&id| is_declared(id));
+            if may_be_settled && !is_change_reported {
+                continue;
+            }
             let mut node_ids = change.missing_ids.clone();
             node_ids.retain(|&node_id| is_lost(node_id));
             if change.is_majority(node_ids.len()) {

@@ -127,6 +127,26 @@ fn old_and_cloned_disks_violate_no_check() {
     check_seeds(0..100, Settings::from_seed_with_old_disks, &expected_events);
 }
 
+/// `journal/simulation.md` has the error of the simulation that each of these has shown.
+#[test]
+fn possibly_settled_changes_and_removed_voters_violate_no_check() {
+    let random_seeds = [3_201_002_500, 3_201_003_698, 3_201_007_670];
+    let old_disk_seeds = [3_300_012_503, 3_300_012_875];
+    for settings in (random_seeds.map(Settings::from_seed).into_iter())
+        .chain(old_disk_seeds.map(Settings::from_seed_with_old_disks))
+    {
+        run_seed(settings).unwrap_or_else(|failure| panic!("{failure}"));
+    }
+}
+
+/// Open bug: `journal/bug-reported-term-goes-back.md`.
+#[test]
+#[should_panic(expected = "node 1 is back in term 4")]
+fn term_that_a_rolled_back_primary_reports_survives_a_power_loss() {
+    let result = run_seed(Settings::from_seed_with_old_disks(3_300_002_616));
+    result.unwrap_or_else(|failure| panic!("{failure}"));
+}
+
 #[test]
 fn seed_determines_trace() {
     let run = |seed| {

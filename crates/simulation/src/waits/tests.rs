@@ -68,7 +68,9 @@ fn loss_is_declared_only_for_a_voter_that_has_not_acknowledged_a_change() -> Res
     for is_acknowledged in [true, false] {
         let mut cluster = lose_earlier_voter(is_acknowledged)?;
         let is_lost = |_| true;
-        let blocking_ids = cluster.voter_history.list_blocking_ids(is_lost);
+        let blocking_ids = cluster
+            .voter_history
+            .list_blocking_ids(is_lost, |_| false, true);
         assert_eq!(blocking_ids.len(), usize::from(!is_acknowledged));
         cluster.run_without_load_until("the emptied node is a voter", has_all_voters)?;
         assert_eq!(
