@@ -24,11 +24,17 @@ and one disk. The two commits of each series ran alternately, three times each. 
 | 3 | 40,000 | dbf515c | 2 | 1.9, 1.7, 1.7 | 15.9, 7.1, 6.0 | 2.3, 1.3, 1.4 |
 | 3 | 150,000 | 154fe1c | 0 | 4.4, 3.6, 3.5 | 31.5, 48.4, 22.7 | 6.4, 1.4, 2.7 |
 | 3 | 150,000 | dbf515c | 0 | 12.4, 7.3, 7.3 | 232.2, 21.7, 31.1 | 8.7, 4.0, 6.3 |
+| 4 | 40,000 | 154fe1c | 3 | 1.9, 1.5, 1.7 | 8.7, 6.5, 7.8 | 1.3, 1.5, 1.5 |
+| 4 | 40,000 | d3a47b9 | 3 | 1.9, 1.6, 1.6 | 8.9, 8.0, 6.5 | 2.0, 1.6, 1.7 |
+| 4 | 150,000 | 154fe1c | 0 | 3.8, 2.7, 6.0 | 12.1, 12.2, 17.0 | 6.3, 2.0, 2.6 |
+| 4 | 150,000 | d3a47b9 | 0 | 7.0, 5.3, 3.8 | 83.9, 141.2, 21.1 | 7.0, 3.8, 4.6 |
 
 Both rates of series 2 together took 752 to 806 CPU seconds at `154fe1c`, and 732 to 763 with the fixes. These runs show no cost beyond their noise.
 The failed run at 40,000 had a commit of 78 ms, whose cause is unknown. In the run with the import of 12.3 s, the VM waited 12 s for its host's CPUs; in the others, under 2 s.
 In series 3, no run at 150,000 passed, and the median commit of `dbf515c` was at least twice as slow. Runs of 30 s at that rate did not separate
 `154fe1c` from the earlier `22bc090`: their slowest windows had medians of 463, 140 and 10 ms, against 9, 9 and 5 ms.
+Series 4 has the code of release 0.2.0. At 40,000 it shows no cost. At 150,000, each of its runs had a worse p99 than every run of `154fe1c`, and two had a commit
+of over 100 ms. With series 3, that is probably a real cost, whose cause we have not isolated. Both rates together took 728 to 841 CPU seconds at `154fe1c`, and 744 to 796 with the fixes.
 Peak rates were not measured again.
 
 ### Reads that miss the caches

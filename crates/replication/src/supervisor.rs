@@ -292,7 +292,7 @@ impl Supervisor {
         state.peer.node_id == self.node.get_record().node_id && state.process != self.node.process
     }
 
-    /// Returns whether `state` is a twin of this follower that serves a later asynchronous term at
+    /// Returns whether `state` is a twin of this follower that serves the newest asynchronous term at
     /// another address. With its node id, this node would replace it during its next restart.
     fn is_promoted_twin(&self, state: &MemberState) -> bool {
         matches!(self.role_state, RoleState::Follow(_))
@@ -302,7 +302,7 @@ impl Supervisor {
             && !state.is_synchronous
             && state.peer.address != self.node.options.advertise_address
             && (state.log.zip(self.node.get_database()))
-                .is_some_and(|(log, database)| log.term > get_log_rank(&database).term)
+                .is_some_and(|(log, database)| log.term >= get_log_rank(&database).term)
     }
 
     fn handle_answer(&mut self, now: Duration, call: &StartedCall, state: &MemberState) {

@@ -353,15 +353,8 @@ impl Leader {
         if let Some(reason) = self.describe_blocked_change(now) {
             return Some(reason);
         }
-        let successors = self.tracker.as_ref()?.list_possible_successors();
-        if !(successors.is_empty() || self.database.is_synchronous()) {
-            let addresses: Vec<&str> = successors.iter().map(|peer| &*peer.address).collect();
-            return Some(format!(
-                "MAXLAG is refused until the remaining followers answer, as the lost voters may \
-                 have promoted one of them (absent: {}){}",
-                addresses.join(", "),
-                format_loss_advice(&successors)
-            ));
+        if let Some(reason) = self.describe_possible_successors() {
+            return Some(reason);
         }
         let own_peer = self.node.get_peer();
         let answers = (self.followers.iter()).map(|follower| (&follower.peer, follower.process));
@@ -401,6 +394,20 @@ impl Leader {
                  changes wait too (absent: {}){}",
                 addresses.join(", "),
                 format_loss_advice(&voters)
+            )
+        })
+    }
+
+    /// Returns the cause and the remedy, if lost voters may have promoted an absent follower.
+    fn describe_possible_successors(&self) -> Option<String> {
+        let successors = self.tracker.as_ref()?.list_possible_successors();
+        let addresses: Vec<&str> = successors.iter().map(|peer| &*peer.address).collect();
+        (!(successors.is_empty() || self.database.is_synchronous())).then(|| {
+            format!(
+                "MAXLAG is refused until the remaining followers answer, as the lost voters may \
+                 have promoted one of them (absent: {}){}",
+                addresses.join(", "),
+                format_loss_advice(&successors)
             )
         })
     }
@@ -480,7 +487,7 @@ impl Leader {
     /// Holds back new writes, so that a candidate can fetch the whole log.
     pub fn pause_writes(&mut self, now: Duration, reply: oneshot::Sender<MemberState>) {
         // The successor would not know that the earlier voters can still promote another node.
-        if !self.has_unsettled_change() {
+        if !self.has_unsettled_change() && self.describe_possible_successors().is_none() {
             // This node reports them with its vote.
             self.store_voter_sets();
             self.handover.pause_for_candidate(now, reply);
@@ -553,6 +560,12 @@ impl Leader {
             .concat(),
             tracker.has_pending_rise(),
         )?;
+        // Synchronous commits would end the lease's wait for such a follower.
+        if membership.is_synchronous()
+            && let Some(reason) = self.describe_possible_successors()
+        {
+            return Err(format!("k cannot rise yet: {reason}"));
+        }
         let removed_id = membership.removed_ids.last().copied();
         let must_wait = match command {
             AdminCommand::RemoveVoter(name) if self.could_elect_old_disk(removed_id) => {
@@ -615,13 +628,9 @@ impl Leader {
             && distinct_memberships.count() <= MAX_UNCOMMITTED_MEMBERSHIPS
     }
 
-    /// Returns the live followers, and the nodes that they relay to.
+    /// Returns the live followers. A relay reports a silent node for too long to vouch for it.
     fn list_streaming_ids(&self) -> Vec<NodeId> {
-        (self.node.shared.lock().followers.values())
-            .filter(|follower| is_live(&self.followers, follower.peer.node_id))
-            .flat_map(|follower| follower.descendants.iter().chain([&follower.peer]))
-            .map(|peer| peer.node_id)
-            .collect()
+        (self.followers.iter().map(|follower| follower.peer.node_id)).collect()
     }
 
     fn refresh_follower_states(&mut self, now: Duration) {

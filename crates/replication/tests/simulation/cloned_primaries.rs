@@ -230,8 +230,7 @@ fn twin_of_a_promoted_follower_does_not_resume_beside_it() {
 }
 
 /// Restarts a promoted clone after a commit that no follower receives. It must lead again.
-fn assert_promoted_clone_survives_restart(is_original_isolated: bool) {
-    let (mut cluster, clone) = promote_clone_of_follower(is_original_isolated);
+fn assert_promoted_clone_survives_restart((mut cluster, clone): (Cluster, usize)) {
     let database = cluster.get_node(clone).get_writable().unwrap();
     let previous_lsn = database.get_applied_lsn();
     drop(submit_command(
@@ -257,12 +256,26 @@ fn assert_promoted_clone_survives_restart(is_original_isolated: bool) {
 
 #[test]
 fn twin_of_a_promoted_follower_loses_no_commit_during_a_restart_of_that_primary() {
-    assert_promoted_clone_survives_restart(false);
+    assert_promoted_clone_survives_restart(promote_clone_of_follower(false));
+}
+
+#[test]
+fn twin_that_starts_after_the_promotion_loses_no_commit_during_a_restart_of_that_primary() {
+    let (mut cluster, clone) = promote_clone_of_follower(true);
+    cluster.crash_node(FOLLOWERS[0]);
+    cluster.set_reachable(FOLLOWERS[0], true);
+    // The former primary sends it the new term before the clone answers.
+    cluster.machines[clone].is_frozen = true;
+    cluster.start_node(FOLLOWERS[0]).unwrap();
+    cluster.wait_until(|cluster| cluster.get_status(FOLLOWERS[0]).log_term == 2);
+    cluster.machines[clone].is_frozen = false;
+    cluster.run_for(2 * SETTLING_TIME);
+    assert_promoted_clone_survives_restart((cluster, clone));
 }
 
 /// Open bug: `journal/bug-refused-twin-resumes-as-primary.md`.
 #[test]
 #[should_panic(expected = "the primary lacks an acknowledged commit")]
 fn twin_that_missed_the_promotion_loses_no_commit_during_a_restart_of_that_primary() {
-    assert_promoted_clone_survives_restart(true);
+    assert_promoted_clone_survives_restart(promote_clone_of_follower(true));
 }

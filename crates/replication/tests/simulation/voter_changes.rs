@@ -523,6 +523,47 @@ fn lease_beside_a_streaming_follower_waits_only_until_a_dropped_one_returns_or_i
 }
 
 #[test]
+fn lease_waits_for_a_silent_leaf_that_its_relay_still_reports() {
+    let mut cluster = create_partitioned_cluster();
+    let leaf = cluster.add_follower(SPARES[0]);
+    cluster.run_for(SETTLING_TIME);
+    cluster.machines[leaf].is_frozen = true;
+    cluster.declare_lost(PRIMARY, ABSENT_VOTER);
+    cluster.run_for(SETTLING_TIME);
+    assert!(get_primary_lag(&cluster) > SETTLING_TIME);
+
+    cluster.machines[leaf].is_frozen = false;
+    cluster.wait_until(|cluster| get_primary_lag(cluster).is_zero());
+}
+
+#[test]
+fn switchover_and_rise_of_k_wait_for_a_possible_successor() {
+    for (index, command) in [
+        (SPARES[1], PROMOTE),
+        (PRIMARY, AdminCommand::SetSyncFollowerCount(1)),
+    ] {
+        let mut cluster = create_partitioned_cluster();
+        cluster.crash_node(SPARES[0]);
+        cluster.run_for(SETTLING_TIME);
+        cluster.declare_lost(PRIMARY, ABSENT_VOTER);
+        cluster.machines[SPARES[1]].options.declines_vote = false;
+        cluster.restart_node(SPARES[1], None);
+        cluster.run_for(SETTLING_TIME);
+        let add_voter = AdminCommand::AddVoter(SPARES[1].to_string());
+        cluster.run_admin_command(PRIMARY, add_voter).unwrap();
+        cluster.run_for(SETTLING_TIME);
+
+        let result = cluster.run_admin_command(index, command.clone());
+        assert!(matches!(result, Err(AdminError::Refused(_))), "{result:?}");
+        assert!(get_primary_lag(&cluster) > SETTLING_TIME);
+
+        cluster.declare_lost(PRIMARY, SPARES[0]);
+        cluster.run_for(SETTLING_TIME);
+        cluster.run_admin_command(index, command).unwrap();
+    }
+}
+
+#[test]
 fn lease_waits_for_no_follower_that_was_dropped_while_the_lost_voter_answered() {
     let (mut cluster, spare) = create_cluster_with_spare();
     for index in [spare, ABSENT_VOTER] {

@@ -174,10 +174,10 @@ impl<'a> RowEncoder<'a> {
             }
         });
         let columns = &self.job.table.columns;
-        let is_integer = |index: usize| columns[index].1 == ColumnType::Int;
+        let is_text = |index: usize| columns[index].1 == ColumnType::Text;
         let is_null = |text: &str| {
             Some(text) == self.options.null.as_deref()
-                && (!is_literal || field.column_index.is_some_and(is_integer))
+                && !(is_literal && (field.is_key() || field.column_index.is_some_and(is_text)))
         };
         let Some(text) = text.filter(|text| !is_null(text)) else {
             ensure!(!field.is_key(), "the key is missing");

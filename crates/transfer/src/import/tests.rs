@@ -109,6 +109,15 @@ fn quoted_null_marker_is_text_only_in_verbatim_csv() {
 }
 
 #[test]
+fn quoted_null_marker_is_null_in_a_bytes_column() {
+    let mut expected = Transaction::new();
+    expected.put("t", "a", &[]);
+    let file = b"key,label\na,\"NULL\"\n";
+    let result = encode(&[("label", Bytes)], file, "--verbatim --null NULL");
+    assert_eq!(result, Ok(expected));
+}
+
+#[test]
 fn keeps_text_that_only_resembles_a_notation() {
     for (cell, text) in [
         ("'s-Hertogenbosch", "'s-Hertogenbosch"),
