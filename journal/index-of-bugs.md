@@ -23,6 +23,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A client kept the database of the only node that answered at its start](bug-client-pins-minority-database.md)
 - [`member remove --lost` was refused although a clone could replace the voter](bug-clone-cannot-replace-lost-voter.md)
 - [A clone of an asynchronous primary led the same term as its original](bug-clone-leads-beside-original.md)
+- [The clone of a candidate re-elects the old primary beside the winner](bug-clone-of-candidate-reelects-primary.md)
 - [A follower with the node id of a cut-off primary proved a promotion lossless](bug-clone-proves-promotion-lossless.md)
 - [A clone voted in place of its original, and a switchover lost commits](bug-clone-votes-for-its-original.md)
 - [`cluster` waited silently for a node that it would never start](bug-cluster-waits-silently.md)
@@ -32,6 +33,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A commit hid that the session's earlier commits were discarded](bug-commit-hides-discarded-commits.md)
 - [Generations of commit ids stayed in memory if ids were rare](bug-commit-id-generations-leak.md)
 - [Commits were acknowledged behind reported log damage](bug-commits-behind-reported-log-damage.md)
+- [A synchronous primary waits for a lost voter, and advises no forced promotion](bug-commits-wait-for-lost-second-voter.md)
 - [Concurrent exports left files of two snapshots](bug-concurrent-exports-mix-files.md)
 - [A damaged segment hid all later log from the scrub](bug-damaged-segment-hides-later-damage.md)
 - [A voter that could not checkpoint past log damage blocked commits after another's restart](bug-damaged-voter-blocks-confirmation.md)

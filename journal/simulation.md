@@ -137,8 +137,8 @@ Three more errors of the simulation made six seeds fail at 2af8bbd and 155c122. 
 - **A membership that was never durable** counted as an earlier one (`random` 3201002500 and 3201005958). No node can know it.
 - **A change that may have settled** counted as pending, after a restart of the primary or a declaration. Advice for another reason then began a `VoterChange` wait, which the primary rightly did not keep
   (`random` 3201003698 and 3201007670, `old-disks` 3300012503). Such a change now begins a wait only if a node reports one for a change of voters, and names no node that exists.
-  A change that was never acknowledged is asserted as before. An independent reader (a model) judged this too wide, and it was not narrowed: the check no longer notices a primary that ends a required wait
-  after a restart on an older disk, or after a refused declaration, unless it has first reported that wait. The data checks and `Progress` are unchanged.
+  This is an exemption, and two independent readers (models) found its first version too wide. It no longer covers a declaration that is known to be refused, or other lost voters.
+  The check still misses a primary that ends a required wait without having reported it, after a restart on an older disk or a forgotten declaration. The data checks and `Progress` are unchanged.
 - **The operator added every node at once** after a restart with too few voters (`old-disks` 3300012875). The command for an existing voter could not commit, and kept the primary busy for the others. It now adds only the removed ones. In the product, such a redundant `member add` still delays other changes by 5 s.
 
 **One violation was not reproduced.** In a sweep at 66a8b10, `failover` 2802000237 had the message of the second error. The same binary passed that seed in eight runs alone

@@ -174,7 +174,7 @@ impl Cluster {
             }
         }
         let is_lost = |node_id| nodes.find_node_by_id(node_id).is_none();
-        let is_declared = |node_id| self.declarations.contains_node(&node_id);
+        let is_declared = |node_id| self.declarations.may_have_been_accepted(node_id);
         let is_change_reported = (self.machines.iter().filter_map(Machine::get_status))
             .filter_map(|status| status.progress)
             .any(|progress| {

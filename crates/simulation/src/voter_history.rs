@@ -72,7 +72,9 @@ impl VoterHistory {
             let is_same_process = previous.process.ptr_eq(&process);
             if is_same_process {
                 previous.durable_lsn = durable_lsn;
-            } else if previous.durable_lsn.max(newest.lsn) < previous.newest.lsn {
+            } else if previous.index == machine.index
+                && previous.durable_lsn.max(newest.lsn) < previous.newest.lsn
+            {
                 // A crash has dropped a membership that was never durable, so no node knows it.
                 let last_lsn = previous.durable_lsn.max(newest.lsn);
                 self.changes.retain(|change| change.lsn <= last_lsn);
@@ -177,13 +179,11 @@ impl VoterHistory {
     ) -> BTreeSet<NodeId> {
         let mut blocking_ids = BTreeSet::new();
         for change in &self.changes {
-            let may_be_settled =
-                change.may_be_stored || change.missing_ids.iter().any(|&id| is_declared(id));
-            if may_be_settled && !is_change_reported {
+            if change.may_be_stored && !is_change_reported {
                 continue;
             }
             let mut node_ids = change.missing_ids.clone();
-            node_ids.retain(|&node_id| is_lost(node_id));
+            node_ids.retain(|&id| is_lost(id) && (is_change_reported || !is_declared(id)));
             if change.is_majority(node_ids.len()) {
                 blocking_ids.extend(node_ids);
             }

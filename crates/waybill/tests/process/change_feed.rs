@@ -649,29 +649,29 @@ fn tail_finds_the_commits_since_its_launch_although_a_clock_that_is_behind_steps
 #[test]
 fn tail_fails_if_a_commit_since_its_launch_is_truncated() {
     // A truncation that is still in progress can make a run fail by chance.
-    let mut run_count = 0;
-    wait_until("tail has run 20 times", || {
-        let primary = Node::create_primary("--log-retention 0");
-        let mut connection = primary.connect();
-        // The open import retains its log, so that little is left to do during the delay.
-        let import_id = stage_large_import(&mut connection);
-        let result = run_delayed_tail(&primary.address, || {
-            let lsn = connection.execute_for_number(&format!("COMMIT - IMPORT {import_id} 10"));
-            connection.truncate_log_past(import_id + 1);
-            lsn
+    for _ in 0..20 {
+        wait_until("tail gets its first answer", || {
+            let primary = Node::create_primary("--log-retention 0");
+            let mut connection = primary.connect();
+            // The open import retains its log, so that little is left to do during the delay.
+            let import_id = stage_large_import(&mut connection);
+            let result = run_delayed_tail(&primary.address, || {
+                let lsn = connection.execute_for_number(&format!("COMMIT - IMPORT {import_id} 10"));
+                connection.truncate_log_past(import_id + 1);
+                lsn
+            });
+            let Some((output, lsn)) = result else {
+                return false;
+            };
+            assert!(matches!(output.status, Some(0 | 1)), "{}", output.stderr);
+            assert!(
+                output.status == Some(1) || output.stdout.contains(&format!("{{\"lsn\":{lsn},")),
+                "tail has skipped a truncated import: {}",
+                output.stderr
+            );
+            true
         });
-        let Some((output, lsn)) = result else {
-            return false;
-        };
-        assert!(matches!(output.status, Some(0 | 1)), "{}", output.stderr);
-        assert!(
-            output.status == Some(1) || output.stdout.contains(&format!("{{\"lsn\":{lsn},")),
-            "tail has skipped a truncated import: {}",
-            output.stderr
-        );
-        run_count += 1;
-        run_count == 20
-    });
+    }
 }
 
 /// The client reports `TRUNCATED` only once every node has, so such a search ends with its timeout.
@@ -821,7 +821,12 @@ fn tail_fails_if_a_commit_since_its_launch_is_truncated_before_a_restart() {
         let mut connection = primary.connect();
         let import_id = stage_large_import(&mut connection);
         let result = run_delayed_tail(&primary.address.clone(), || {
+            let first_segment = primary
+                .disk
+                .get_data_directory()
+                .join("wal/00000000000000000001.wal");
             commit_and_truncate_import(&mut connection, import_id);
+            wait_until("the first segment is removed", || !first_segment.exists());
             primary.kill();
             primary.start();
         });

@@ -167,6 +167,7 @@ fn start_cluster_with_damaged_voter() -> [Node; 3] {
         primary.connect().put_rows("a", 1);
         (damaged.connect().execute("INFO")).contains("background work is failing")
     });
+    damaged.wait_for_log_line("stage=Flush");
     [primary, damaged, intact]
 }
 
