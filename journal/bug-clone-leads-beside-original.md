@@ -12,5 +12,5 @@
 - **Tests:** four in `cloned_primaries.rs` failed before the fix. The tester's scripts for triggers 1 and 2 pass.
 - **Cost:** a primary that has moved from a host without a route waits, as it did for one that drops packets, until it is restarted with `--trust-copied-directory`.
 - **Remainder:** after trigger 3, the clone refuses `MAXLAG` once the voters follow the original, and halts at the original's next commit. Commits that it acknowledges until then reach no other node. With the roles reversed, the same holds if a firewall refuses connections to a running original, or its name does not resolve. Expected failure: `clone_with_the_address_of_its_paused_original_accepts_no_write`.
-- **Other errors:** `EMFILE` and `ENFILE` also count as a timeout; `clone_without_file_descriptors_waits_for_its_previous_address` failed before. A reset, a TLS or password error and a failed name lookup still count as a refusal. An ordinary move gives the same errors permanently: a proxy without a backend resets, another service can take the address, and a name can be removed. No fix for those was built. Expected failure: `clone_whose_calls_to_its_original_are_reset_accepts_no_write`.
+- **Other errors:** a lack of descriptors or memory also counts as a timeout, as does a `blackhole` or `prohibit` route, with which another independent tester (a model) got two primaries. `clone_whose_calls_fail_locally_waits_for_its_previous_address` failed before. A reset, a TLS or password error and a failed name lookup still count as a refusal. An ordinary move gives the same errors permanently: a proxy without a backend resets, another service can take the address, and a name can be removed. No fix for those was built. Expected failure: `clone_whose_calls_to_its_original_are_reset_accepts_no_write`.
 - **Proof:** a clone that starts during the pause has the same disk, address and answers as a primary that restarts after a crash, which must serve. The original acknowledges without asking any node, as k = 0 promises. A clone that was already waiting has seen a live primary, but a follower that is behind reports one after a crash too.

@@ -30,11 +30,21 @@ const UNREACHABLE_ERROR_KINDS: [io::ErrorKind; 4] = [
     io::ErrorKind::NetworkDown,
 ];
 
-/// Returns whether `error` does not show if a process listens at the address of the call. Without a
-/// file descriptor, the call has not even left this host.
+/// The errors of a call that has not left this host, for lack of resources or by a routing rule.
+const LOCAL_ERROR_CODES: [i32; 7] = [
+    libc::EMFILE,
+    libc::ENFILE,
+    libc::ENOBUFS,
+    libc::ENOMEM,
+    libc::EINVAL,
+    libc::EACCES,
+    libc::EPERM,
+];
+
+/// Returns whether `error` does not show if a process listens at the address of the call.
 fn is_unreachable_error(error: &io::Error) -> bool {
     UNREACHABLE_ERROR_KINDS.contains(&error.kind())
-        || matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
+        || (error.raw_os_error()).is_some_and(|code| LOCAL_ERROR_CODES.contains(&code))
 }
 
 const FILE_CHECK_INTERVAL: Duration = Duration::from_millis(500);

@@ -62,8 +62,16 @@ fn clone_waits_for_an_unreachable_original() {
 }
 
 #[test]
-fn clone_without_file_descriptors_waits_for_its_previous_address() {
-    for error_code in [libc::EMFILE, libc::ENFILE] {
+fn clone_whose_calls_fail_locally_waits_for_its_previous_address() {
+    for error_code in [
+        libc::EMFILE,
+        libc::ENFILE,
+        libc::EINVAL,
+        libc::EACCES,
+        libc::EPERM,
+        libc::ENOBUFS,
+        libc::ENOMEM,
+    ] {
         let (mut cluster, clone) = create_cluster_with_clone();
         cluster.set_reachable(PRIMARY, false);
         cluster.machines[clone].call_os_error = Some(error_code);
