@@ -13,7 +13,8 @@ RUN useradd --uid 7400 --no-create-home waybill && install --directory --owner w
 COPY --from=build /source/target/release/waybill /usr/local/bin/waybill
 USER 7400
 VOLUME /data
-# These addresses are not loopback, so `serve` refuses to start without a password.
+# With these addresses, `serve` refuses to start without a password, TLS and WAYBILL_ADVERTISE. That has
+# no default, because a container's own host name and IP address change when it is replaced.
 ENV WAYBILL_DATA_DIR=/data/node WAYBILL_LISTEN=0.0.0.0:7400 WAYBILL_HTTP_LISTEN=0.0.0.0:7480
 EXPOSE 7400 7480
 ENTRYPOINT ["waybill"]

@@ -124,3 +124,16 @@ def test_plain_connection_is_told_to_use_tls(secured_cluster):
 def test_trusted_certificates_without_tls_are_refused(cluster):
     with pytest.raises(ValueError, match="ssl_ca_certs needs ssl=True"):
         Client(cluster.addresses, ssl_ca_certs="ca.pem")
+
+
+def test_password_without_tls_leaves_loopback_only_with_the_option(secrets_directory, tmp_path):
+    options = [f"--admin-password-file={secrets_directory / 'admin'}"]
+    with run_cluster(tmp_path / "data", 0, options, waits_for_voters=False) as cluster:
+        # The kernel routes this address to 127.0.0.1, although it is no loopback address.
+        address = cluster.addresses[0].replace("127.0.0.1", "0.0.0.0")
+        with pytest.raises(ServerError, match=r"^NOAUTH refusing to send the password without TLS"):
+            Client(address, password="admin-secret")
+        with Client(address, password="admin-secret", insecure_no_tls=True) as client:
+            client.create_table(SHIPMENTS)
+        with Client(cluster.addresses, password="admin-secret") as client:
+            client.commit(Transaction().put(SHIPMENTS, "a", Shipment()))

@@ -36,16 +36,24 @@ pub struct Connector {
 struct Credentials {
     password: Option<Password>,
     tls: Option<Arc<ClientConfig>>,
+    allows_clear_text: bool,
 }
 
-/// The reply of a node that did not answer `+OK`, without its type byte. It is the inner error of
-/// an [`io::Error`].
+impl Credentials {
+    fn is_limited_to_loopback(&self) -> bool {
+        self.password.is_some() && self.tls.is_none() && !self.allows_clear_text
+    }
+}
+
+/// The reply of a node that did not answer `+OK`, without its type byte, or `NOAUTH` for a password
+/// that the [`Connector`] has not sent. It is the inner error of an [`io::Error`].
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Refusal(pub String);
 
 impl Connector {
-    /// Sends `password` at the start of every connection.
+    /// Sends `password` at the start of every connection. Without TLS, only loopback addresses are
+    /// then connected to, unless [`Self::with_insecure_no_tls`] allows others.
     pub fn with_password(self, password: Password) -> Self {
         self.with_change(|credentials| credentials.password = Some(password))
     }
@@ -55,6 +63,11 @@ impl Connector {
     pub fn with_tls(self, ca_file: impl AsRef<Path>) -> Result<Self, LoadError> {
         let config = load_client_config(ca_file.as_ref())?;
         Ok(self.with_change(|credentials| credentials.tls = Some(config)))
+    }
+
+    /// If `is_allowed`, sends the password without TLS also to other machines.
+    pub fn with_insecure_no_tls(self, is_allowed: bool) -> Self {
+        self.with_change(|credentials| credentials.allows_clear_text = is_allowed)
     }
 
     /// Leaves the earlier clones unchanged.
@@ -92,10 +105,22 @@ impl Connector {
         result.unwrap_or_else(|_| Err(create_timeout_error(step, limit)))
     }
 
-    /// Returns the socket addresses of `address`. Only the first successful lookup of a name can
-    /// be slow, so a call in advance keeps a silent name server from delaying a connection.
+    /// Returns the socket addresses of `address` to which the password may be sent. Only the first
+    /// successful lookup of a name can be slow, so a call in advance keeps a silent name server from
+    /// delaying a connection.
     pub async fn resolve(&self, address: &str) -> io::Result<Vec<SocketAddr>> {
-        self.resolver.resolve(address).await
+        let mut socket_addresses = self.resolver.resolve(address).await?;
+        if self.credentials.read().is_limited_to_loopback() {
+            socket_addresses.retain(|address| address.ip().to_canonical().is_loopback());
+            if socket_addresses.is_empty() {
+                return Err(io::Error::other(Refusal(format!(
+                    "NOAUTH refusing to send the password without TLS to {address}, which is not a \
+                     loopback address; set --tls-ca or --insecure-no-tls (in Rust, with_tls or \
+                     with_insecure_no_tls)"
+                ))));
+            }
+        }
+        Ok(socket_addresses)
     }
 
     async fn run_steps(&self, address: &str, step: &mut &str) -> io::Result<Box<dyn Stream>> {
@@ -236,6 +261,27 @@ mod tests {
             socket.unwrap().peer_addr().unwrap(),
             working.local_addr().unwrap()
         );
+    }
+
+    #[tokio::test]
+    async fn password_without_tls_goes_only_to_loopback_addresses() {
+        let (resolver, results) = create_mock_resolver();
+        let connector = Connector {
+            resolver: Arc::new(resolver),
+            ..Connector::default()
+        };
+        let addresses: [SocketAddr; 2] =
+            ["192.0.2.1:1", "[::1]:1"].map(|text| text.parse().unwrap());
+        results.send(Ok(addresses.into())).unwrap();
+        assert_eq!(connector.resolve("db:1").await.unwrap(), addresses);
+
+        let connector = connector.with_password(Password::new("secret"));
+        assert_eq!(connector.resolve("db:1").await.unwrap(), addresses[1..]);
+        let error = connector.resolve("192.0.2.1:1").await.unwrap_err();
+        assert!(error.downcast::<Refusal>().unwrap().0.starts_with("NOAUTH"));
+
+        let connector = connector.with_insecure_no_tls(true);
+        assert_eq!(connector.resolve("db:1").await.unwrap(), addresses);
     }
 
     #[tokio::test]

@@ -12,6 +12,7 @@ mod tls_socket;
 
 use std::any::Any;
 use std::io;
+use std::net::IpAddr;
 use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -80,6 +81,13 @@ pub fn get_host(address: &str) -> &str {
         Some(rest) => rest.split_once(']').map_or(address, |(host, _)| host),
         None => address.rsplit_once(':').map_or(address, |(host, _)| host),
     }
+}
+
+/// Returns whether `address`, given as `HOST:PORT`, leaves its host or its port unspecified.
+pub fn is_wildcard_address(address: &str) -> bool {
+    let ip_address = get_host(address).parse::<IpAddr>();
+    ip_address.is_ok_and(|ip_address| ip_address.to_canonical().is_unspecified())
+        || (address.rsplit_once(':')).is_some_and(|(_, port)| port.parse() == Ok(0_u16))
 }
 
 /// Checks that `text` has the form `HOST:PORT`, without resolving the host.

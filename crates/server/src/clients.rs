@@ -19,6 +19,7 @@ use waybill_protocol::{Error, ErrorCode};
 
 use crate::eviction_queue::EvictionQueue;
 use crate::resources::DescriptorPlan;
+use crate::security::{Grant, Security};
 
 /// What other tasks know about one connection.
 pub struct Client {
@@ -27,6 +28,10 @@ pub struct Client {
     task: Mutex<(Option<AbortHandle>, bool)>,
     pub address: SocketAddr,
     name: Mutex<String>,
+    /// The password with which the connection has authenticated. A connection checks a password
+    /// under this lock, so [`Clients::close_revoked_connections`] misses none that an earlier
+    /// [`Security`] has accepted.
+    pub grant: Mutex<Option<Grant>>,
     accept_time: Instant,
     request_count: AtomicU64,
     is_peer: AtomicBool,
@@ -129,7 +134,13 @@ impl Clients {
             } else {
                 'N'
             };
-            format!("{client} age={age} flags={flags} tot-cmds={request_count}\n")
+            let grant = client.grant.lock().map_or(String::new(), |grant| {
+                format!(
+                    " user={} password-number={}",
+                    grant.role, grant.password_number
+                )
+            });
+            format!("{client} age={age} flags={flags} tot-cmds={request_count}{grant}\n")
         };
         clients.iter().map(format_line).collect()
     }
@@ -140,6 +151,21 @@ impl Clients {
         client.inspect(|client| client.close_connection()).is_some()
     }
 
+    /// Closes the connections whose password no longer gives their role in `security`, which new
+    /// connections must already use.
+    pub fn close_revoked_connections(&self, security: &Security) {
+        let clients: Vec<Arc<Client>> = self.by_id.lock().values().cloned().collect();
+        for client in clients {
+            let mut grant = client.grant.lock();
+            let Some(previous) = *grant else { continue };
+            *grant = security.renew_grant(&previous);
+            if grant.is_none() {
+                tracing::info!(%client, role = %previous.role, "closing a connection whose password was removed");
+                client.close_connection();
+            }
+        }
+    }
+
     /// Returns a slot for a new connection, or `None` if the whole reserve is executing commands.
     pub async fn admit_connection(self: &Arc<Self>, address: SocketAddr) -> Option<Slot> {
         let (permit, is_in_reserve) = self.acquire_permit().await?;
@@ -148,6 +174,7 @@ impl Clients {
             task: Mutex::default(),
             address,
             name: Mutex::default(),
+            grant: Mutex::default(),
             accept_time: Instant::now(),
             request_count: AtomicU64::new(0),
             is_peer: AtomicBool::new(false),

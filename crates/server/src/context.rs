@@ -158,6 +158,7 @@ impl ServerContext {
         }
         connector.replace_credentials(&new_connector);
         self.security.store(Arc::new(security));
+        self.clients.close_revoked_connections(&self.get_security());
         Ok(())
     }
 

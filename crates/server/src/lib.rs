@@ -83,6 +83,18 @@ pub enum ServerError {
          --admin-password-file or WAYBILL_ADMIN_PASSWORD, or pass --insecure-no-auth"
     )]
     OpenAccess(SocketAddr),
+    /// Other machines would send passwords without TLS.
+    #[error(
+        "refusing to accept passwords without TLS on {0}, which is not a loopback address; set \
+         --tls-cert and --tls-key, or pass --insecure-no-tls"
+    )]
+    ClearText(SocketAddr),
+    /// Other nodes and clients could not reach this node, or tell it from another.
+    #[error(
+        "refusing to advertise {0}, at which no other machine can reach this node; set --advertise \
+         or WAYBILL_ADVERTISE to a HOST:PORT of this node that survives its restarts"
+    )]
+    WildcardAdvertised(String),
     /// Authentication is on, but no follower or operator could connect.
     #[error(
         "a read or write password needs an admin password too; set --admin-password-file or \
@@ -137,10 +149,12 @@ pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<
     let http_listener = (options.http.http_listen.as_ref())
         .map(|name| runtime.block_on(Listener::bind(name, &security)))
         .transpose()?;
-    if address.ip().is_unspecified() && options.advertise.is_none() {
-        tracing::warn!(%address, "other machines cannot use this address; set --advertise");
-    }
     let node_options = options.get_node_options(address, connector.clone(), &limits);
+    if waybill_net::is_wildcard_address(&node_options.advertise_address) {
+        return Err(ServerError::WildcardAdvertised(
+            node_options.advertise_address,
+        ));
+    }
     let memory_plan = node_options.database.get_memory_plan();
     memory_governor::prepare_process(memory_plan);
     options.advertise = Some(node_options.advertise_address.clone());

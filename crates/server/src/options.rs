@@ -29,7 +29,7 @@ pub struct ServeOptions {
     /// Address for clients and replication
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address, default_value = "127.0.0.1:7400")]
     pub listen: String,
-    /// Address at which others reach this node [default: the listen address]
+    /// Address at which others reach this node. Required with a wildcard --listen [default: the listen address]
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub advertise: Option<String>,
     /// Run as a follower of this primary or follower

@@ -38,6 +38,9 @@ pub struct SecurityOptions {
     /// Listen on a non-loopback address without passwords: anyone who connects is an admin
     #[arg(long)]
     pub insecure_no_auth: bool,
+    /// Accept and send passwords without TLS also on addresses other than loopback
+    #[arg(long)]
+    pub insecure_no_tls: bool,
     /// Close a connection that has not finished its TLS handshake and AUTH after this long
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_duration)]
     pub auth_timeout: Duration,
@@ -139,7 +142,7 @@ impl SecurityOptions {
     }
 
     fn build_connector(&self, admin_password: Option<&Password>) -> Result<Connector, ServerError> {
-        let mut connector = Connector::default();
+        let mut connector = Connector::default().with_insecure_no_tls(self.insecure_no_tls);
         // A node that requires TLS never sends its password in plain text.
         if let Some(ca_file) = self.tls_ca.as_ref().or(self.tls_cert.as_ref()) {
             connector = connector.with_tls(ca_file)?;
@@ -151,15 +154,25 @@ impl SecurityOptions {
     }
 }
 
+/// A password of this node, and the role that it gives.
+#[derive(Clone, Copy)]
+pub struct Grant {
+    pub role: Role,
+    /// The position of the password among those of `role`, from 1.
+    pub password_number: usize,
+    /// Digests have one length, so that a comparison does not reveal that of a password.
+    digest: Digest,
+}
+
 /// The loaded passwords and certificate, which all listeners share. A reload replaces the whole.
 pub struct Security {
-    /// Digests have one length, so that a comparison does not reveal that of a password.
-    password_digests: Vec<(Role, Digest)>,
+    grants: Vec<Grant>,
     /// The contents of the password files that are pipes, which a reload cannot read again.
     piped_passwords: HashMap<PathBuf, Vec<Password>>,
     tls: Option<TlsAcceptor>,
     pub certificate_validity: Option<Validity>,
     allows_open_access: bool,
+    allows_clear_text: bool,
 }
 
 impl Security {
@@ -189,29 +202,34 @@ impl Security {
         if admin.is_empty() && !(write.is_empty() && read.is_empty()) {
             return Err(ServerError::MissingAdminPassword);
         }
-        let mut password_digests: Vec<(Role, Digest)> = Vec::new();
+        let mut grants = Vec::new();
         for (role, passwords) in [
             (Role::Admin, admin),
             (Role::Write, write),
             (Role::Read, read),
         ] {
-            for password in passwords {
+            for (password, password_number) in passwords.iter().zip(1..) {
                 let digest = digest(&SHA256, password.expose_secret());
-                if find_role(&password_digests, &digest).is_some_and(|other| other != role) {
+                if find_grant(&grants, &digest).is_some_and(|other| other.role != role) {
                     return Err(ServerError::SharedPassword);
                 }
-                password_digests.push((role, digest));
+                grants.push(Grant {
+                    role,
+                    password_number,
+                    digest,
+                });
             }
         }
         let tls_files = options.tls_cert.as_ref().zip(options.tls_key.as_ref());
         let tls = tls_files.map(|(certificate, key)| TlsAcceptor::load(certificate, key));
         let tls = tls.transpose()?;
         let security = Self {
-            password_digests,
+            grants,
             piped_passwords,
             certificate_validity: tls.as_ref().and_then(Validity::read),
             tls,
             allows_open_access: options.insecure_no_auth,
+            allows_clear_text: options.insecure_no_tls,
         };
         Ok((security, options.build_connector(admin_password.as_ref())?))
     }
@@ -223,7 +241,7 @@ impl Security {
     }
 
     pub fn has_passwords(&self) -> bool {
-        !self.password_digests.is_empty()
+        !self.grants.is_empty()
     }
 
     /// Returns the role of a new connection.
@@ -234,17 +252,24 @@ impl Security {
         }
     }
 
-    /// Returns the role of the password. A user name must be `default` or the name of that role.
-    pub fn authenticate(&self, credentials: &Credentials<'_>) -> Option<Role> {
-        let role = find_role(
-            &self.password_digests,
-            &digest(&SHA256, credentials.password),
-        )?;
+    /// Returns the grant of the password. A user name must be `default` or the name of its role.
+    pub fn authenticate(&self, credentials: &Credentials<'_>) -> Option<Grant> {
+        let grant = find_grant(&self.grants, &digest(&SHA256, credentials.password))?;
         let user = credentials.user.unwrap_or(DEFAULT_USER);
-        (user == DEFAULT_USER || user == role.get_name().as_bytes()).then_some(role)
+        (user == DEFAULT_USER || user == grant.role.get_name().as_bytes()).then_some(grant)
     }
 
-    /// Fails if listening on `address` would give other machines access without a password.
+    /// Returns the current grant of the password of `previous`, if that still gives the same role.
+    pub fn renew_grant(&self, previous: &Grant) -> Option<Grant> {
+        // Both digests are this node's own, so the time of the comparison reveals nothing.
+        let is_same = |grant: &&Grant| {
+            grant.role == previous.role && grant.digest.as_ref() == previous.digest.as_ref()
+        };
+        self.grants.iter().find(is_same).copied()
+    }
+
+    /// Fails if listening on `address` would give other machines access without a password, or let
+    /// them send one without TLS.
     pub fn check_listen_address(&self, address: SocketAddr) -> Result<(), ServerError> {
         if address.ip().to_canonical().is_loopback() {
             return Ok(());
@@ -252,9 +277,8 @@ impl Security {
         match (self.has_passwords(), &self.tls) {
             (false, _) if !self.allows_open_access => return Err(ServerError::OpenAccess(address)),
             (false, _) => tracing::warn!(%address, "anyone who can connect has full access"),
-            (true, None) => {
-                tracing::warn!(%address, "passwords travel in plain text; set --tls-cert")
-            }
+            (true, None) if !self.allows_clear_text => return Err(ServerError::ClearText(address)),
+            (true, None) => tracing::warn!(%address, "passwords travel in clear text"),
             (true, Some(_)) => {}
         }
         Ok(())
@@ -274,11 +298,11 @@ impl Security {
     }
 }
 
-/// Compares `digest` with all of `known_digests`, each in constant time.
-fn find_role(known_digests: &[(Role, Digest)], digest: &Digest) -> Option<Role> {
+/// Compares `digest` with all of `grants`, each in constant time.
+fn find_grant(grants: &[Grant], digest: &Digest) -> Option<Grant> {
     let matches =
-        (known_digests.iter()).filter(|(_, known)| known.as_ref().ct_eq(digest.as_ref()).into());
-    matches.map(|&(role, _)| role).max()
+        (grants.iter()).filter(|grant| grant.digest.as_ref().ct_eq(digest.as_ref()).into());
+    matches.min_by_key(|grant| grant.password_number).copied()
 }
 
 #[cfg(test)]
@@ -286,27 +310,37 @@ mod tests {
     use super::*;
 
     #[test]
-    fn non_loopback_address_needs_a_password_or_the_opt_out() {
-        let is_allowed = |address: &str, has_password: bool, allows_open_access| {
-            let password_digest = has_password.then(|| (Role::Admin, digest(&SHA256, b"secret")));
-            let security = Security {
-                password_digests: password_digest.into_iter().collect(),
-                piped_passwords: HashMap::new(),
-                tls: None,
-                certificate_validity: None,
-                allows_open_access,
+    fn non_loopback_address_needs_a_password_and_tls_or_their_opt_outs() {
+        let is_allowed =
+            |address: &str,
+             has_password: bool,
+             [allows_open_access, allows_clear_text]: [bool; 2]| {
+                let grant = has_password.then(|| Grant {
+                    role: Role::Admin,
+                    password_number: 1,
+                    digest: digest(&SHA256, b"secret"),
+                });
+                let security = Security {
+                    grants: grant.into_iter().collect(),
+                    piped_passwords: HashMap::new(),
+                    tls: None,
+                    certificate_validity: None,
+                    allows_open_access,
+                    allows_clear_text,
+                };
+                security
+                    .check_listen_address(address.parse().unwrap())
+                    .is_ok()
             };
-            security
-                .check_listen_address(address.parse().unwrap())
-                .is_ok()
-        };
         for address in ["127.1.2.3:1", "[::1]:1", "[::ffff:127.0.0.1]:1"] {
-            assert!(is_allowed(address, false, false), "{address}");
+            assert!(is_allowed(address, false, [false, false]), "{address}");
+            assert!(is_allowed(address, true, [false, false]), "{address}");
         }
         for address in ["0.0.0.0:1", "[::]:1", "192.0.2.1:1"] {
-            assert!(!is_allowed(address, false, false), "{address}");
-            assert!(is_allowed(address, true, false), "{address}");
-            assert!(is_allowed(address, false, true), "{address}");
+            assert!(!is_allowed(address, false, [false, true]), "{address}");
+            assert!(is_allowed(address, false, [true, false]), "{address}");
+            assert!(!is_allowed(address, true, [true, false]), "{address}");
+            assert!(is_allowed(address, true, [false, true]), "{address}");
         }
     }
 }

@@ -40,6 +40,9 @@ pub struct CredentialOptions {
     /// Connect with TLS, and trust the PEM certificates in this file.
     #[arg(long, env = "WAYBILL_TLS_CA", value_name = "FILE")]
     tls_ca: Option<PathBuf>,
+    /// Send the password without TLS also to addresses other than loopback.
+    #[arg(long, env = "WAYBILL_INSECURE_NO_TLS")]
+    insecure_no_tls: bool,
 }
 
 /// A node and its answer to `INFO`.
@@ -60,7 +63,7 @@ impl DiscoveredNode {
 impl CredentialOptions {
     /// Loads the password and the trusted certificates.
     pub fn load_connector(&self) -> Result<Connector> {
-        let mut connector = Connector::default();
+        let mut connector = Connector::default().with_insecure_no_tls(self.insecure_no_tls);
         if let Some(ca_file) = &self.tls_ca {
             connector = connector.with_tls(ca_file)?;
         }

@@ -44,6 +44,7 @@ class Client:
         retry_timeout: Seconds after which a request is not attempted again.
         max_lag: If set, reads and snapshots refuse nodes that lag more seconds than this. A node
             that receives no commits counts as isolated once it lags more than this, or else 1 s.
+        insecure_no_tls: Sends the password without TLS also to addresses other than loopback.
         redis_options: Passed to `redis.Redis`, such as `username`, `password`, `ssl` and
             `ssl_ca_certs`.
     """
@@ -56,11 +57,14 @@ class Client:
         request_timeout: float = 10.0,
         retry_timeout: float = 30.0,
         max_lag: float | None = None,
+        insecure_no_tls: bool = False,
         **redis_options: Any,
     ) -> None:
         if isinstance(addresses, str):
             addresses = addresses.split(",")
-        options = Options(connect_timeout, request_timeout, retry_timeout, max_lag, redis_options)
+        options = Options(
+            connect_timeout, request_timeout, retry_timeout, max_lag, redis_options, insecure_no_tls
+        )
         router = Router(Monitor(addresses, options))
         self._session = Session(router, Committer(router), SchemaCache(router))
 

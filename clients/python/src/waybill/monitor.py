@@ -45,6 +45,7 @@ class Options:
     retry_timeout: float
     max_lag: float | None
     redis_options: Mapping[str, Any]
+    insecure_no_tls: bool
 
 
 class Monitor:
@@ -167,7 +168,9 @@ class Monitor:
         options = self.options
         # One silent name server delays the first lookup beyond the connect timeout.
         timeouts = (options.connect_timeout, options.request_timeout)
-        return ConnectionPool(Endpoint(node.address, *timeouts, options.redis_options))
+        return ConnectionPool(
+            Endpoint(node.address, *timeouts, options.redis_options, options.insecure_no_tls)
+        )
 
     def _survey_nodes(self, is_final: bool = False) -> None:
         def is_complete() -> bool:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import ipaddress
 import socket
 import threading
 import time
@@ -86,6 +87,7 @@ class Endpoint:
         connect_timeout: float,
         lookup_timeout: float,
         redis_options: Mapping[str, Any],
+        insecure_no_tls: bool = False,
     ) -> None:
         parts = urlsplit(f"//{address}")
         if not parts.hostname or not parts.port:
@@ -109,6 +111,8 @@ class Endpoint:
             raise ValueError(f"{tls_names[0]} needs ssl=True, or the connection is not encrypted")
         self._connection_class = _TlsConnection if uses_tls else _TcpConnection
         self._connection_options = pool.connection_kwargs
+        has_password = any(redis_options.get(name) for name in ["password", "credential_provider"])
+        self._is_limited_to_loopback = has_password and not (uses_tls or insecure_no_tls)
         self._hosts: list[str] = []
         self._lookup_state = ProcessLocal(_LookupState)
 
@@ -157,6 +161,13 @@ class Endpoint:
 
     def _connect_to_any(self) -> socket.socket:
         hosts = list(self._resolve_hosts())
+        if self._is_limited_to_loopback:
+            hosts = [host for host in hosts if _is_loopback(host)]
+        if not hosts:
+            raise ServerError(
+                f"NOAUTH refusing to send the password without TLS to {self.address}, which is "
+                "not a loopback address; pass ssl=True or insecure_no_tls=True"
+            )
         attempts: set[Future[socket.socket]] = set()
         while True:
             if hosts:
@@ -176,6 +187,11 @@ class Endpoint:
             raise self._describe_failure(f"the TCP handshake failed: {error}") from error
         open_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         return open_socket
+
+
+def _is_loopback(host: str) -> bool:
+    ip_address = ipaddress.ip_address(host)
+    return (getattr(ip_address, "ipv4_mapped", None) or ip_address).is_loopback
 
 
 def _close_unused_socket(attempt: Future[socket.socket]) -> None:

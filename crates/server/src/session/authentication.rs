@@ -63,15 +63,18 @@ impl Session<'_> {
 
     /// Switches to the role of `credentials`. After a failure, the connection keeps its role.
     pub(super) fn authenticate(&mut self, credentials: &Credentials<'_>) -> Result<(), Error> {
+        let mut client_grant = self.slot.client.grant.lock();
         let security = self.context.get_security();
         if !security.has_passwords() {
             let message = "AUTH was sent, but this node has no password configured";
             return Err(Error::invalid(message));
         }
-        self.role = security.authenticate(credentials).ok_or_else(|| {
+        let grant = security.authenticate(credentials).ok_or_else(|| {
             let message = "invalid password, or a user other than default or the password's role";
             Error::new(ErrorCode::WrongPassword, message)
         })?;
+        (self.role, *client_grant) = (grant.role, Some(grant));
+        drop(client_grant);
         self.mark_authenticated();
         Ok(())
     }

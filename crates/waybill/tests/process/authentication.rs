@@ -222,6 +222,26 @@ fn refuses_unsafe_settings_before_it_listens() {
             "--insecure-no-auth",
         ),
         (
+            format!("--listen 0.0.0.0:0 --advertise db:1 --admin-password-file {admin}"),
+            "--insecure-no-tls",
+        ),
+        (
+            format!("{loopback} --http-listen 0.0.0.0:0 --admin-password-file {admin}"),
+            "--insecure-no-tls",
+        ),
+        (
+            format!("--listen 0.0.0.0:0 --admin-password-file {admin} --insecure-no-tls"),
+            "refusing to advertise 0.0.0.0:",
+        ),
+        (
+            format!("{loopback} --advertise [::]:7400"),
+            "refusing to advertise [::]:7400",
+        ),
+        (
+            format!("{loopback} --advertise db:0"),
+            "refusing to advertise db:0",
+        ),
+        (
             format!("{loopback} --admin-password-file {empty}"),
             "holds no password",
         ),
@@ -254,7 +274,7 @@ fn refuses_unsafe_settings_before_it_listens() {
 }
 
 #[test]
-fn operator_can_disconnect_a_follower_whose_password_is_revoked() {
+fn reload_disconnects_a_follower_whose_password_is_removed() {
     let secrets = Secrets::generate();
     let primary = start_primary(&secrets, "");
     let arguments = format!(
@@ -264,7 +284,7 @@ fn operator_can_disconnect_a_follower_whose_password_is_revoked() {
     );
     let mut follower = Node::new(Disk::create_plain(), &arguments);
     follower.spawn();
-    let (mut operator, mut reader) = (connect_as(&primary, "admin"), connect_as(&follower, "read"));
+    let (mut operator, mut reader) = (connect_as(&primary, "read"), connect_as(&follower, "read"));
     wait_until("the follower serves", || {
         reader.get_info("state") == "serving"
     });
@@ -272,21 +292,92 @@ fn operator_can_disconnect_a_follower_whose_password_is_revoked() {
     primary.send_signal(rustix::process::Signal::HUP);
     primary.wait_for_log_line("certificates reloaded");
 
-    let list = operator.execute("CLIENT LIST");
-    assert_contains(&list, " flags=S ");
-    for line in list.lines().filter(|line| line.contains(" flags=S ")) {
-        operator.execute_for_number(&format!(
-            "CLIENT KILL ID {}",
-            &line[3..line.find(' ').unwrap()]
-        ));
-    }
-
     wait_until("the follower is refused", || {
         reader.get_info("last_error").contains("WRONGPASS")
     });
     wait_until("the stream has ended", || {
         operator.get_info_number("follower_count") == 0
     });
+}
+
+#[test]
+fn reload_closes_only_the_connections_whose_password_lost_its_role() {
+    let secrets = Secrets::generate();
+    secrets.write_file("write", "removed-s3cret\ndemoted-s3cret\nkept-s3cret\n");
+    let primary = start_primary(&secrets, "");
+    let [
+        mut removed,
+        mut demoted,
+        mut kept,
+        mut switched,
+        mut waiting,
+    ] = ["removed", "demoted", "kept", "removed", "removed"].map(|name| connect_as(&primary, name));
+    assert_eq!(switched.execute("AUTH kept-s3cret"), "OK");
+    waiting.send(&["READ MINLSN 1000000 TIMEOUT 60000 GET t a"]);
+    let mut operator = connect_as(&primary, "admin");
+    let mut count_connections = |password_number: usize| {
+        let suffix = format!(" user=write password-number={password_number}\n");
+        operator.execute("CLIENT LIST").matches(&suffix).count()
+    };
+    assert_eq!([1, 2, 3].map(&mut count_connections), [2, 1, 2]);
+    assert!(!waiting.has_reply());
+
+    secrets.write_file("write", "kept-s3cret\n");
+    secrets.write_file("read", "demoted-s3cret\n");
+    primary.send_signal(rustix::process::Signal::HUP);
+
+    for connection in [&mut removed, &mut demoted, &mut waiting] {
+        connection.assert_closed();
+    }
+    primary.wait_for_log_line("certificates reloaded");
+    kept.execute_for_number("COMMIT - PUT t a 0");
+    switched.execute_for_number("COMMIT - PUT t b 0");
+    assert_eq!([1, 2, 3].map(count_connections), [2, 0, 0]);
+}
+
+/// The kernel routes `0.0.0.0` to `127.0.0.1`, although it is no loopback address.
+#[test]
+fn tools_and_followers_send_a_password_without_tls_off_loopback_only_with_the_flag() {
+    let secrets = Secrets::generate();
+    let mut primary = Node::create_primary("");
+    primary.kill();
+    primary.address = "127.0.0.1:0".to_owned();
+    primary.arguments = format!(
+        "--trust-copied-directory {}",
+        secrets.get_password_options()
+    );
+    primary.spawn();
+    let address = primary.address.replace("127.0.0.1", "0.0.0.0");
+    let refusal = format!("refusing to send the password without TLS to {address}");
+    let directory = tempdir().unwrap();
+
+    for subcommand in [
+        "status",
+        "verify",
+        "export t t.csv",
+        "backup --repository backups",
+    ] {
+        let password_file = secrets.get_path("admin");
+        let arguments = format!("{subcommand} --address {address} --password-file {password_file}");
+        let mut command = build_command(&arguments);
+        let output = run_command(command.current_dir(&directory)).expect_status(1);
+        assert_contains(&(output.stdout + &output.stderr), &refusal);
+        command.arg("--insecure-no-tls");
+        wait_until(subcommand, || run_command(&mut command).status == Some(0));
+    }
+
+    let arguments = format!(
+        "--no-vote --follow {address} {}",
+        secrets.get_password_options()
+    );
+    let mut follower = Node::new(Disk::create_plain(), &arguments);
+    for (field, expected) in [("last_error", &refusal[..]), ("state", "serving")] {
+        follower.spawn();
+        let mut reader = connect_as(&follower, "read");
+        wait_until(expected, || reader.get_info(field).contains(expected));
+        follower.kill();
+        follower.arguments += " --insecure-no-tls";
+    }
 }
 
 #[test]
