@@ -4,14 +4,15 @@ use std::ops::ControlFlow;
 
 use waybill_store::{IoMode, ReadError, ScanOptions};
 use waybill_vfs::StorageError;
+use waybill_wal::Lsn;
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::View;
-use crate::format::schema::StoredDefinition;
+use crate::format::row::{append_column, decode_row};
 use crate::format::{append_bytes, append_varint};
+use crate::{Table, View};
 
-/// Hashes the definition of every table, and the key, version and value of every row. It reads all
-/// data, so its result depends on what is stored and not on what was applied.
+/// Hashes the definition of every table, and the key, version and column values of every row. It reads
+/// all data, so its result depends on what is stored and not on what was applied.
 pub fn compute_digest(view: &View) -> Result<u128, StorageError> {
     Ok(compute_cancellable_digest(view, || false)?.expect("the digest is never cancelled"))
 }
@@ -24,19 +25,13 @@ pub fn compute_cancellable_digest(
     const BUFFER_BYTES: usize = 64 << 10;
     let (mut hasher, mut buffer) = (Xxh3::new(), Vec::new());
     for table in view.get_schema().list_tables() {
-        append_bytes(
-            &mut buffer,
-            &postcard::to_stdvec(&StoredDefinition::from(&table.definition))
-                .expect("a table is serializable"),
-        );
+        append_logical_table(&mut buffer, table);
         view.scan(
             table.id,
             ScanOptions::ALL,
             IoMode::Blocking,
             |key, version, value| {
-                append_varint(&mut buffer, version);
-                append_bytes(&mut buffer, key);
-                append_bytes(&mut buffer, value);
+                append_logical_row(&mut buffer, table, key, version, value);
                 if buffer.len() >= BUFFER_BYTES {
                     hasher.update(&buffer);
                     buffer.clear();
@@ -56,4 +51,31 @@ pub fn compute_cancellable_digest(
     }
     hasher.update(&buffer);
     Ok(Some(hasher.digest128()))
+}
+
+/// Appends the definition of `table` as clients see it, independently of its stored form.
+fn append_logical_table(output: &mut Vec<u8>, table: &Table) {
+    let definition = &table.definition;
+    append_bytes(output, definition.name.as_bytes());
+    append_varint(output, definition.key_prefix_length.unwrap_or(0).into());
+    for column in &definition.columns {
+        append_bytes(output, column.name.as_bytes());
+        append_bytes(output, column.column_type.as_str().as_bytes());
+    }
+    // No name is empty.
+    append_bytes(output, &[]);
+}
+
+/// Appends what a read of the stored `row` of `table` returns. The stored bytes also depend on how
+/// the row was logged.
+#[inline]
+fn append_logical_row(output: &mut Vec<u8>, table: &Table, key: &[u8], version: Lsn, row: &[u8]) {
+    append_varint(output, version);
+    append_bytes(output, key);
+    for (index, value) in decode_row(row) {
+        debug_assert!(index < table.definition.columns.len());
+        append_column(output, index + 1, value);
+    }
+    // No column has the tag 0.
+    append_varint(output, 0);
 }

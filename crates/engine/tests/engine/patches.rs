@@ -1,5 +1,7 @@
 //! Updates that log only some columns, and imports that merge.
 
+use waybill_engine::compute_digest;
+
 use crate::harness::Primary;
 
 #[test]
@@ -77,4 +79,20 @@ fn open_import_cannot_merge_into_a_table_that_logs_rows() {
     assert!(reply.contains("an import cannot merge"), "{reply}");
     primary.commit(&format!("COMMIT - IMPORT {import_id} 1"));
     assert_eq!(primary.list_rows(), ["a=1", "b=1"]);
+}
+
+#[test]
+fn digest_depends_on_the_values_and_not_on_the_log_mode() {
+    let compute = |mode: &str, update: &str| {
+        let primary = Primary::create();
+        primary.commit(&format!("TABLE.SETLOG t {mode}"));
+        primary.commit(&format!("COMMIT - PUT t a 2 n 0 s {}", "x".repeat(2000)));
+        primary.commit(&format!("COMMIT - UPDATE t a {update}"));
+        compute_digest(&primary.database.get_view()).unwrap()
+    };
+    let expected = compute("ROWS", "1 n 1");
+    assert_eq!(compute("CHANGES", "1 n 1"), expected);
+    for update in ["1 n 2", "0 NULL 1 n", "2 n 1 s x"] {
+        assert_ne!(compute("CHANGES", update), expected, "update={update}");
+    }
 }
