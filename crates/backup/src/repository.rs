@@ -43,10 +43,10 @@ pub(crate) const HEAD: &str = "head";
 pub(crate) const OFFSETS: &str = "offsets";
 
 /// The format of all small objects. Its version also covers the names and the layout of the others.
-/// Before version 3, no barrier frame has a payload.
+/// Before version 3, no barrier frame has a payload. Version 4 has further kinds of payload.
 const RECORD_FORMAT: SealedFormat = SealedFormat {
     magic: *b"WBBACKUP",
-    version: 3,
+    version: 4,
 };
 
 /// A lower bound of the backup's end. Without it, a lost last object would shorten the backup

@@ -23,9 +23,10 @@ pub(crate) const INDEX_INTERVAL_BYTES: u64 = 256 << 10;
 const NAME_DIGIT_COUNT: usize = 20;
 
 /// A segment of version 1 has only plain frames. Before version 3, no barrier has a payload.
+/// Version 4 has the same layout, and further kinds of payload.
 const FORMAT: SealedFormat = SealedFormat {
     magic: *b"WBSEGMNT",
-    version: 3,
+    version: 4,
 };
 
 pub(crate) fn align_up(offset: u64) -> u64 {

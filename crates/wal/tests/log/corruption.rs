@@ -226,10 +226,10 @@ fn other_format_version_is_refused() {
     ] {
         let file_system = original.clone_disk();
         let contents = vec![0; length - SealedFormat::OVERHEAD_BYTES];
-        let bytes = SealedFormat { magic, version: 4 }.seal(&contents);
+        let bytes = SealedFormat { magic, version: 5 }.seal(&contents);
         overwrite_file(&file_system, &path, 0, &bytes);
         let error = open_tiny_log(&file_system, get_origin()).unwrap_err();
-        assert_mentions(&error, "has format version 4");
+        assert_mentions(&error, "has format version 5");
     }
 }
 

@@ -145,7 +145,7 @@ fn stores_the_documented_example() -> Result {
 
     let segment = file_system.read_file(&list_segments(&file_system)[0]);
     let segment = segment.unwrap();
-    assert_eq!(segment[..12], *b"WBSEGMNT\x03\0\0\0");
+    assert_eq!(segment[..12], *b"WBSEGMNT\x04\0\0\0");
     let hex: String = (segment[4096..].iter().map(|byte| format!("{byte:02x}"))).collect();
     let expected = [
         "01 020000 0100000000000000 5a5ddee7c4be043a 9adb423d 6162",

@@ -208,7 +208,7 @@ fn backup_of_format_2_gets_the_current_version_before_new_frames() {
     ));
     repository.wait_for_lsn(lsn);
     let head = fs::read(repository.directory.path().join("head")).unwrap();
-    assert_eq!(head[..12], *b"WBBACKUP\x03\0\0\0");
+    assert_eq!(head[..12], *b"WBBACKUP\x04\0\0\0");
     archiver.stop();
     repository.assert_restores_end_of(&primary);
 }
