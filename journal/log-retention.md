@@ -22,3 +22,14 @@ covers 220 s at 40,000 commits/s, 59 s at 150,000 and 22 s at 400,000 (calculate
 Measured once each at a reduced scale, with three nodes on one host: 10,000 commits/s,
 `--log-retention 16MiB --checkpoint-interval 32MiB`, and a follower killed for 60 s. It re-seeded with
 `--log-retention-time 0s` and resumed with `2m`. A backlog above 4 GiB was not run.
+
+## A retention that grows with the store
+
+A review at 2 TB showed that the rejected "larger default size" was the wrong comparison. What an outage beyond the retention costs is a copy of
+the store: a follower that had missed 90 MB copied 1,608 MB, and at 2 TB a reboot of seven minutes would cost hours.
+
+The default now also keeps a quarter of the length of the table files, under the same free-space rule as the time. So a copy moves at most four
+times the missed log, and a small installation pays nothing. An explicit `--log-retention` turns this off too.
+
+The scrub had the same flaw: a fixed 16 MB/s is 14 days at 20 TB. Its rate now follows `--scrub-period`. The default of 48 hours needs 116 MB/s at 20 TB;
+24 hours would take 231 MB/s, which is 40% of the slowest disk that we have measured.

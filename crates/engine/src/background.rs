@@ -16,8 +16,8 @@ use crate::log_retention::LogAges;
 use crate::write_load::WriteLoadMeter;
 use crate::{Catalog, Clock, Database, DiskLevel, Stage};
 
-/// The scrub reads 2 TB in about 36 hours.
-const SCRUB_BYTES_PER_SECOND: f64 = 16e6;
+/// A store that needs less for its scrub period is verified more often.
+const MIN_SCRUB_BYTES_PER_SECOND: f64 = 16e6;
 /// The scrub makes up for this much delay, because its thread wakes only a few times per second.
 const MAX_SCRUB_DELAY: Duration = Duration::from_millis(500);
 const LOG_SCRUB_STEP_BYTES: usize = 4 << 20;
@@ -242,13 +242,19 @@ impl Database {
             scrub.next_step_time = scrub
                 .next_step_time
                 .max(now.saturating_sub(MAX_SCRUB_DELAY))
-                + Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_SECOND);
+                + Duration::from_secs_f64(bytes as f64 / self.get_scrub_bytes_per_second());
         } else {
             scrub.is_log_verified = false;
             scrub.next_step_time = now + self.options.scrub_interval;
             self.scrub_witness_and_manifest()?;
         }
         Ok(true)
+    }
+
+    fn get_scrub_bytes_per_second(&self) -> f64 {
+        let stored_bytes = self.store.get_file_bytes() + self.log.get_retained_bytes();
+        (stored_bytes as f64 / self.options.scrub_period.as_secs_f64())
+            .max(MIN_SCRUB_BYTES_PER_SECOND)
     }
 
     /// Writes these files again from memory if they are damaged.

@@ -1,7 +1,8 @@
 //! Decides how much log is kept for followers and feed consumers, beyond what recovery needs.
 //!
 //! Each rule overrides those before it:
-//! 1. The log of the retention time is kept, but no more of it than the disk then has free.
+//! 1. The log of the retention time is kept, or a fraction of the store if that is more, but no more
+//!    than the disk then has free.
 //! 2. At least the retention size is kept.
 //! 3. Below twice the disk reserve, log is released before writes are refused: followers can re-seed.
 
@@ -60,7 +61,10 @@ impl Database {
 
         let (available_bytes, retained_bytes) =
             (self.get_available_disk_bytes(), log.get_retained_bytes());
+        let proportional_bytes =
+            (self.store.get_file_bytes() as f64 * options.log_retention_store_fraction) as u64;
         let retention_bytes: u64 = recent_bytes
+            .max(proportional_bytes)
             .min(
                 available_bytes
                     .midpoint(retained_bytes)

@@ -151,6 +151,17 @@ impl MemoryPlan {
         self.get_pool_bytes() * 2 / 5
     }
 
+    /// Returns a memory limit under which indexes and filters of `index_bytes` are pinned, with
+    /// room for their growth by a quarter.
+    pub fn choose_limit_for_index(index_bytes: u64) -> u64 {
+        let has_room = |limit_bytes: &u64| {
+            let options = Self::new(*limit_bytes).get_store_options();
+            options.get_max_pinned_bytes() >= index_bytes + index_bytes / 4
+        };
+        let limits = std::iter::successors(Some(512 * MIB), |bytes| bytes.checked_add(bytes / 8));
+        { limits }.find(has_room).unwrap_or(u64::MAX)
+    }
+
     fn get_pool_bytes(self) -> u64 {
         self.get_planned_bytes() - self.get_regular_buffer_bytes()
     }

@@ -23,6 +23,8 @@ pub struct DatabaseOptions {
     pub log_retention_bytes: u64,
     /// Newer log is also kept, while it is smaller than the free disk space.
     pub log_retention_time: Duration,
+    /// So is log of this fraction of the length of the table files, because a re-seed copies those.
+    pub log_retention_store_fraction: f64,
     /// A checkpoint starts after at most this much log.
     pub checkpoint_interval_bytes: u64,
     /// The most by which an asynchronous follower multiplies that interval and its memtables. No
@@ -38,6 +40,8 @@ pub struct DatabaseOptions {
     pub import_log_limit_bytes: u64,
     /// The pause between two passes of the scrub.
     pub scrub_interval: Duration,
+    /// The scrub reads fast enough for a pass to take at most this long.
+    pub scrub_period: Duration,
     /// Settings of the log. Its tail cache is reduced to fit the memory limit.
     pub log: LogOptions,
 }
@@ -51,6 +55,7 @@ impl Default for DatabaseOptions {
             insert_thread_count: (core_count / 2).clamp(1, MAX_INSERT_THREAD_COUNT),
             log_retention_bytes: 4 << 30,
             log_retention_time: Duration::from_secs(120),
+            log_retention_store_fraction: 0.0,
             checkpoint_interval_bytes: 256 << 20,
             follower_checkpoint_scale: 2.5,
             disk_reserve_bytes: 512 << 20,
@@ -58,6 +63,7 @@ impl Default for DatabaseOptions {
             import_timeout: Duration::from_secs(60),
             import_log_limit_bytes: 32 << 30,
             scrub_interval: Duration::from_secs(600),
+            scrub_period: Duration::from_secs(48 * 3600),
             log: LogOptions::default(),
         }
     }

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use waybill_engine::MemoryPlan;
 use waybill_replication::{NodeStatus, Peer, Role, State, StreamState, UNKNOWN_LAG};
 use waybill_vfs::{FileSystem, OsFileSystem};
 
@@ -174,6 +175,16 @@ impl Health {
     }
 
     fn assess_resources(&mut self, context: &ServerContext) {
+        if let Some(database) = context.node.get_database()
+            && let Some(index_bytes) = database.get_store_statistics().unpinnable_index_bytes
+        {
+            let reason = format!(
+                "the indexes and filters of the table files do not fit in memory, which multiplies \
+                 the disk reads; raise --memory-limit to {}MiB",
+                MemoryPlan::choose_limit_for_index(index_bytes).div_ceil(1 << 20)
+            );
+            self.add_problem(Severity::Degraded, reason);
+        }
         if context.read_admission.is_overloaded() {
             let reason = "the disk is overloaded: some cold reads are refused";
             self.add_problem(Severity::Degraded, reason);

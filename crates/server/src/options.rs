@@ -1,7 +1,7 @@
 //! The settings of `waybill serve`.
 
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ const MIN_TEST_MEMORY_LIMIT_BYTES: u64 = 16 << 20;
 const MAX_MEMORY_LIMIT_BYTES: u64 = 1 << 50;
 /// No disk tells a larger size from this one, and a sum of a few cannot overflow.
 const MAX_SIZE_BYTES: u64 = 1 << 60;
+/// A re-seed then copies at most four times the log that the follower has missed.
+const LOG_RETENTION_STORE_FRACTION: f64 = 0.25;
 /// Five heartbeats.
 const MIN_ELECTION_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -54,14 +56,18 @@ pub struct ServeOptions {
     #[arg(long)]
     pub trust_copied_directory: bool,
     /// Memory of the process, without the page cache; at least 512MiB [default: 7/8 of the memory of
-    /// the cgroup or the machine, at most 4GiB]
+    /// the cgroup or the machine up to 4GiB, or half of it if that is more]
     #[arg(long, value_name = "SIZE", value_parser = parse_memory_limit::<MIN_MEMORY_LIMIT_BYTES>)]
     memory_limit: Option<u64>,
     /// Replaces `--memory-limit` with one that need not be kept, so that tests reach spills,
     /// flushes and full buffers with little data
     #[arg(long, hide = true, value_name = "SIZE", value_parser = parse_memory_limit::<MIN_TEST_MEMORY_LIMIT_BYTES>)]
     test_memory_limit: Option<u64>,
-    /// Log kept for followers and feed consumers, beyond what recovery needs [default: 4GiB]
+    /// The number of nodes that divide the memory for their default `--memory-limit`
+    #[arg(long, hide = true, value_name = "COUNT", default_value = "1")]
+    pub(crate) colocated_node_count: NonZeroU64,
+    /// Log kept for followers and feed consumers, beyond what recovery needs [default: 4GiB, or a
+    /// quarter of the table files while that is smaller than the free disk space]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub log_retention: Option<u64>,
     /// Also keep newer log than this, while it is smaller than the free disk space [default: 2m, or
@@ -90,6 +96,9 @@ pub struct ServeOptions {
     /// Pause between two verifications of all stored files
     #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = parse_duration)]
     pub scrub_interval: Duration,
+    /// Read fast enough to verify all stored files within this time, and at 16 MB/s or more
+    #[arg(long, value_name = "DURATION", default_value = "48h", value_parser = parse_nonzero_duration)]
+    pub scrub_period: Duration,
     /// Maximum number of client connections. It is lowered to fit the limit on open files
     #[arg(long, value_name = "COUNT", default_value_t = 10_000)]
     #[arg(value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..))]
@@ -143,6 +152,10 @@ impl ServeOptions {
                 Some(_) => Duration::ZERO,
                 None => defaults.log_retention_time,
             }),
+            log_retention_store_fraction: match self.log_retention {
+                Some(_) => 0.0,
+                None => LOG_RETENTION_STORE_FRACTION,
+            },
             checkpoint_interval_bytes: self
                 .checkpoint_interval
                 .unwrap_or(defaults.checkpoint_interval_bytes),
@@ -154,6 +167,7 @@ impl ServeOptions {
             import_timeout: self.import_timeout,
             import_log_limit_bytes: self.import_log_limit,
             scrub_interval: self.scrub_interval,
+            scrub_period: self.scrub_period,
             ..defaults
         }
     }

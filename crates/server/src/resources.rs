@@ -10,7 +10,8 @@ use crate::{ServeOptions, ServerError};
 
 /// A busy node exceeds a lower limit; see `journal/scaling.md`.
 pub const MIN_MEMORY_LIMIT_BYTES: u64 = 512 << 20;
-const MAX_DEFAULT_MEMORY_LIMIT_BYTES: u64 = 4 << 30;
+/// Beyond this, the default limit leaves half of the memory to the page cache and to other processes.
+const SMALL_MEMORY_LIMIT_BYTES: u64 = 4 << 30;
 const MAX_KERNEL_SHARE_BYTES: u64 = 1 << 30;
 /// Enough for 4 TB. On some file systems each open file has a mapping, and this leaves half of the
 /// default `vm.max_map_count` to the heap and the stacks.
@@ -47,9 +48,9 @@ impl ResourceLimits {
     /// Reads the limits of the process, and warns of each option that exceeds them.
     pub fn detect(options: &ServeOptions) -> Result<Self, ServerError> {
         let available_bytes = read_available_memory_bytes().map_err(io::Error::other)?;
-        let memory_bytes = options
-            .get_memory_limit_bytes()
-            .unwrap_or_else(|| choose_memory_limit_bytes(available_bytes));
+        let memory_bytes = options.get_memory_limit_bytes().unwrap_or_else(|| {
+            choose_memory_limit_bytes(available_bytes / options.colocated_node_count)
+        });
         if memory_bytes > available_bytes {
             tracing::warn!(
                 memory_limit_bytes = memory_bytes,
@@ -116,7 +117,8 @@ fn get_kernel_share_bytes(total_bytes: u64) -> u64 {
 
 fn choose_memory_limit_bytes(available_bytes: u64) -> u64 {
     (available_bytes - get_kernel_share_bytes(available_bytes))
-        .clamp(MIN_MEMORY_LIMIT_BYTES, MAX_DEFAULT_MEMORY_LIMIT_BYTES)
+        .clamp(MIN_MEMORY_LIMIT_BYTES, SMALL_MEMORY_LIMIT_BYTES)
+        .max(available_bytes / 2)
 }
 
 /// Returns the memory of the machine, or the lower limit of the process's cgroup or its ancestors.
@@ -159,10 +161,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn default_memory_limit_is_most_of_the_available_memory_within_bounds() {
-        let limits_mib = [256, 1024, 3000, 1 << 20]
+    fn default_memory_limit_is_most_of_a_small_memory_and_half_of_a_large_one() {
+        let limits_mib = [256, 1024, 3000, 6000, 1 << 20]
             .map(|available_mib| choose_memory_limit_bytes(available_mib << 20) >> 20);
-        assert_eq!(limits_mib, [512, 896, 2625, 4096]);
+        assert_eq!(limits_mib, [512, 896, 2625, 4096, 1 << 19]);
     }
 
     #[test]

@@ -76,6 +76,8 @@ impl Settings {
             memory_limit_bytes: choose_size(64 << 10..16 << 20),
             log_retention_bytes: choose_size(1 << 10..4 << 20),
             log_retention_time: Duration::ZERO,
+            log_retention_store_fraction: 0.0,
+            scrub_period: DatabaseOptions::default().scrub_period,
             checkpoint_interval_bytes: choose_size(1 << 10..512 << 10),
             follower_checkpoint_scale: DatabaseOptions::default().follower_checkpoint_scale,
             descriptor_limit: DatabaseOptions::default().descriptor_limit,

@@ -79,6 +79,11 @@ impl BlockCache {
         self.reserved_bytes.load(Relaxed)
     }
 
+    /// Returns the limit on [`Self::get_pinned_bytes`].
+    pub fn get_max_pinned_bytes(&self) -> u64 {
+        self.max_pinned_bytes
+    }
+
     /// Limits the evicting cache to `bytes`. Its table has room for twice its initial size.
     pub fn set_extent_capacity(&self, bytes: u64) {
         self.extents.set_capacity(bytes);

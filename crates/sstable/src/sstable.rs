@@ -104,6 +104,11 @@ impl Sstable {
         &self.reader.descriptor.info
     }
 
+    /// Returns the length of the index and the filter.
+    pub fn get_index_bytes(&self) -> u64 {
+        u64::from(self.index.get_page_count() + self.filter.get_page_count()) * PAGE_BYTES as u64
+    }
+
     /// Defers the prefetch for a filter probe for `key`, a key or a prefix. Returns the line if it is
     /// pinned, which makes that probe much cheaper than [`Self::may_contain`].
     #[inline]

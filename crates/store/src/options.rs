@@ -126,6 +126,11 @@ impl StoreOptions {
         }
     }
 
+    /// Returns the memory in which indexes and filters are pinned.
+    pub fn get_max_pinned_bytes(&self) -> u64 {
+        self.get_cache_bytes() / 2
+    }
+
     /// Returns the initial size of the caches. One generation of memtables fills while the previous
     /// one is flushed.
     pub fn get_cache_bytes(&self) -> u64 {

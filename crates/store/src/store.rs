@@ -33,8 +33,6 @@ use crate::{Checkpoint, Result, SequenceNumber, StoreOptions, StoreWriter, Table
 /// Blocks get this fraction of the caches, for range scans and the filters that are not pinned. They
 /// do not borrow what rows leave, because the heap would keep most of it afterwards.
 const BLOCK_SHARE_DIVISOR: u64 = 16;
-/// Indexes and filters are pinned in up to this fraction of the planned caches.
-const PINNED_SHARE_DIVISOR: u64 = 2;
 /// The range tombstones of all tables may take this multiple of the memory at which their merge is due.
 const RANGE_TOMBSTONE_LIMIT_FACTOR: u64 = 4;
 
@@ -62,6 +60,8 @@ pub struct StoreStatistics {
     pub file_bytes: u64,
     /// The memory of the pinned indexes and filters.
     pub pinned_bytes: u64,
+    /// The length of the indexes and filters of all files, if too little memory may be pinned for them.
+    pub unpinnable_index_bytes: Option<u64>,
     /// The size and the counters of the row cache.
     pub row_cache: RowCacheStatistics,
     /// The tables of the current view, sorted by id.
@@ -131,7 +131,7 @@ impl<S> Store<S> {
             file_system.clone(),
             directory.to_owned(),
             BlockCache::with_limits(
-                cache_bytes / PINNED_SHARE_DIVISOR,
+                options.get_max_pinned_bytes(),
                 cache_bytes / BLOCK_SHARE_DIVISOR,
                 options.descriptor_limit,
             ),
@@ -354,9 +354,16 @@ impl<S> Store<S> {
         }
     }
 
+    /// Returns the total length of the files of the durable checkpoint.
+    pub fn get_file_bytes(&self) -> u64 {
+        let checkpoint = self.get_checkpoint();
+        let runs = checkpoint.tables.values().flat_map(|table| &table.runs);
+        runs.map(|run| run.totals.length).sum()
+    }
+
     /// Returns the counters and the shape of the current view.
     pub fn get_statistics(&self) -> StoreStatistics {
-        let mut tables = Vec::new();
+        let (mut tables, mut index_bytes) = (Vec::new(), 0);
         for table in self.get_view().tables.iter() {
             let mut statistics = TableStatistics {
                 table: table.id,
@@ -373,6 +380,7 @@ impl<S> Store<S> {
                         statistics.file_count += run.iter_files().count();
                         statistics.file_bytes += run.totals.length;
                         statistics.entry_count += run.totals.entry_count;
+                        index_bytes += run.totals.index_bytes;
                     }
                 }
             }
@@ -385,6 +393,8 @@ impl<S> Store<S> {
             compacted_bytes: self.compactor.get_written_bytes(),
             file_bytes: tables.iter().map(|table| table.file_bytes).sum(),
             pinned_bytes: self.directory.cache.get_pinned_bytes(),
+            unpinnable_index_bytes: Some(index_bytes)
+                .filter(|&bytes| bytes > self.directory.cache.get_max_pinned_bytes()),
             row_cache: self.row_cache.get_statistics(),
             tables,
         }

@@ -11,7 +11,11 @@ use crate::harness::{Primary, generate_puts};
 const SEGMENT_BYTES: u64 = 256 << 10;
 
 fn create_primary(disk_reserve_bytes: u64) -> Primary {
-    Primary::create_with_options(DatabaseOptions {
+    Primary::create_with_options(create_options(disk_reserve_bytes))
+}
+
+fn create_options(disk_reserve_bytes: u64) -> DatabaseOptions {
+    DatabaseOptions {
         log_retention_bytes: 0,
         log_retention_time: Duration::from_secs(60),
         disk_reserve_bytes,
@@ -20,7 +24,7 @@ fn create_primary(disk_reserve_bytes: u64) -> Primary {
             ..LogOptions::default()
         },
         ..DatabaseOptions::default()
-    })
+    }
 }
 
 /// Commits and takes a checkpoint once per second. Returns the LSNs of the commits.
@@ -69,6 +73,34 @@ fn recent_log_takes_at_most_half_of_the_free_space() {
         (FREE_BYTES / 4..=FREE_BYTES / 2 + SEGMENT_BYTES).contains(&retained_bytes),
         "{retained_bytes}"
     );
+}
+
+#[test]
+fn retained_log_grows_with_the_store_within_the_free_space() {
+    for table_mib in [4, 40] {
+        let primary = Primary::create_with_options(DatabaseOptions {
+            log_retention_time: Duration::ZERO,
+            log_retention_store_fraction: 0.25,
+            ..create_options(0)
+        });
+        for index in 0..table_mib {
+            let puts = generate_puts(&format!("{index}/"), 1000);
+            primary.commit(&format!("COMMIT - {puts}"));
+        }
+        primary.take_checkpoint();
+        let expected_bytes = primary.database.get_store_statistics().file_bytes / 4;
+        let get_retained_bytes = || primary.database.get_log().get_retained_bytes();
+        assert!(
+            get_retained_bytes().abs_diff(expected_bytes) <= expected_bytes / 10 + (1 << 20),
+            "retained_bytes={}, expected_bytes={expected_bytes}",
+            get_retained_bytes()
+        );
+
+        let initial_bytes = get_retained_bytes();
+        (primary.disk).set_capacity(Some(primary.disk.get_used_bytes() + (1 << 20)));
+        primary.run_until_idle();
+        assert!(get_retained_bytes() <= initial_bytes / 2 + (2 << 20));
+    }
 }
 
 #[test]

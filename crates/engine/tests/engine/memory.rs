@@ -211,3 +211,22 @@ fn range_deletes_over_many_tables_are_refused_while_their_tombstones_wait_for_a_
     primary.run_until_idle();
     assert!(!is_refused(refused_index));
 }
+
+#[test]
+fn filters_beyond_their_share_are_reported_with_a_limit_that_holds_them() {
+    let primary = Primary::create_with_options(DatabaseOptions {
+        memory_limit_bytes: 1 << 20,
+        ..DatabaseOptions::default()
+    });
+    let get_index_bytes = || (primary.database.get_store_statistics()).unpinnable_index_bytes;
+    assert_eq!(get_index_bytes(), None);
+    for index in 0..64 {
+        primary.commit(&format!("TABLE.CREATE t{index} n INT"));
+        primary.commit(&format!("COMMIT - PUT t{index} k 1 n 1"));
+    }
+    primary.take_checkpoint();
+    assert_eq!(get_index_bytes(), Some(64 * 4096));
+
+    let limit_gib = waybill_engine::MemoryPlan::choose_limit_for_index(7 << 30) >> 30;
+    assert!((20..28).contains(&limit_gib), "{limit_gib}");
+}

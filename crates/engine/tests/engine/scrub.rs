@@ -6,7 +6,7 @@ use std::time::Duration;
 use waybill_engine::{DatabaseOptions, Stage};
 use waybill_vfs::{FileSystem, OpenMode};
 
-use crate::harness::Primary;
+use crate::harness::{Primary, generate_puts};
 
 fn create_primary() -> Primary {
     Primary::create_with_options(DatabaseOptions {
@@ -55,6 +55,28 @@ fn scrub_reads_many_small_files_between_two_ticks_of_the_clock() {
     while matches!(primary.database.run_stage(Stage::Scrub), Ok(true)) {}
 
     assert!(primary.database.get_corruption().is_some());
+}
+
+#[test]
+fn scrub_reads_faster_than_its_minimum_rate_to_keep_its_period() {
+    for (scrub_period, is_found) in [(Duration::MAX, false), (Duration::from_millis(100), true)] {
+        let primary = Primary::create_with_options(DatabaseOptions {
+            scrub_period,
+            ..DatabaseOptions::default()
+        });
+        for index in 0..20 {
+            let puts = generate_puts(&format!("{index}/"), 1000);
+            primary.commit(&format!("COMMIT - {puts}"));
+        }
+        primary.take_checkpoint();
+        (primary.disk).flip_bit(list_table_files(&primary).pop().unwrap(), 8);
+
+        // The scrub makes up for 0.5 s: 8 MB at the minimum rate, which is less than the log.
+        primary.clock.advance(2);
+        while matches!(primary.database.run_stage(Stage::Scrub), Ok(true)) {}
+
+        assert_eq!(primary.database.get_corruption().is_some(), is_found);
+    }
 }
 
 #[test]

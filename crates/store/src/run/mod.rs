@@ -26,6 +26,8 @@ use crate::{IoMode, Result};
 pub(crate) struct RunTotals {
     /// Includes the file of the range tombstones.
     pub length: u64,
+    /// The part of `length` that indexes and filters take.
+    pub index_bytes: u64,
     pub entry_count: u64,
     pub tombstone_count: u64,
     pub operand_count: u64,
@@ -68,6 +70,7 @@ impl Run {
             length: range_tombstone_file
                 .as_ref()
                 .map_or(0, |file| file.get_length()),
+            index_bytes: (files.iter().map(|file| file.sstable.get_index_bytes())).sum(),
             ..RunTotals::default()
         };
         for file in &record.files {

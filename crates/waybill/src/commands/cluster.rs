@@ -27,7 +27,7 @@ pub struct Options {
     /// The port of the primary's status page and metrics; the followers use the next ones.
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     http_base_port: Option<u16>,
-    /// The memory limit of each node, such as 2GiB.
+    /// The memory limit of each node, such as 2GiB. By default, the nodes divide the memory.
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<OsString>,
     /// The log that each node keeps for followers, such as 512MiB.
@@ -41,6 +41,8 @@ pub struct Options {
 impl Options {
     fn into_settings(self) -> ClusterSettings {
         let mut serve_arguments = self.serve_options;
+        let node_count = u32::from(self.followers) + 1;
+        serve_arguments.push(format!("--colocated-node-count={node_count}").into());
         for (flag, value) in [
             ("--memory-limit", self.memory_limit),
             ("--log-retention", self.log_retention),
