@@ -2,6 +2,8 @@
 
 use waybill_protocol::{ProtocolVersion, ReplyWriter};
 
+use crate::ColumnValue;
+
 /// A command, or a part of one, that is built argument by argument.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Command {
@@ -31,6 +33,13 @@ impl Command {
     /// Appends an integer in decimal.
     pub fn add_integer(&mut self, value: impl itoa::Integer) -> &mut Self {
         self.add(itoa::Buffer::new().format(value))
+    }
+
+    pub(crate) fn add_value(&mut self, value: ColumnValue) -> &mut Self {
+        match value {
+            ColumnValue::Int(integer) => self.add_integer(integer),
+            ColumnValue::Bytes(bytes) => self.add(bytes),
+        }
     }
 
     /// Appends all arguments of `other`.

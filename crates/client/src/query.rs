@@ -1,9 +1,12 @@
 //! The queries of a read, and their results.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use waybill_protocol::{ProtocolVersion, ReplyWriter};
 
 use crate::decoder::Decoder;
+use crate::find::PageSummary;
 use crate::{Command, FromRow, Lsn, Result, Row, Value};
 
 /// A range of rows of one table. All bounds are in key order, also for a reverse scan.
@@ -75,7 +78,15 @@ impl Scan {
 #[derive(Clone, Debug)]
 pub struct Query {
     pub(crate) arguments: Command,
-    is_scan: bool,
+    pub(crate) kind: QueryKind,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum QueryKind {
+    Get,
+    Scan,
+    Find,
+    Count,
 }
 
 impl Query {
@@ -85,7 +96,7 @@ impl Query {
         arguments.add(table).add(key);
         Self {
             arguments,
-            is_scan: false,
+            kind: QueryKind::Get,
         }
     }
 
@@ -108,15 +119,8 @@ impl Query {
         arguments.add("LIMIT").add_integer(scan.limit);
         Self {
             arguments,
-            is_scan: true,
+            kind: QueryKind::Scan,
         }
-    }
-
-    fn decode_result(&self, decoder: &mut Decoder) -> Result<Vec<Row>> {
-        if self.is_scan {
-            return decoder.read_array(Row::decode);
-        }
-        Ok(Vec::from_iter(decoder.read_optional(Row::decode)?))
     }
 }
 
@@ -127,6 +131,8 @@ pub struct ReadReply {
     pub lsn: Lsn,
     /// The rows of each query. A [`Query::get`] has at most one.
     pub results: Vec<Vec<Row>>,
+    /// By the index of each [`Query::find`] and [`Query::count`].
+    pub(crate) pages: BTreeMap<usize, PageSummary>,
 }
 
 impl ReadReply {
@@ -139,10 +145,22 @@ impl ReadReply {
 
     pub(crate) fn decode(reply: &Bytes, queries: &[Query]) -> Result<Self> {
         let (lsn, mut decoder) = Self::decode_header(reply, queries.len())?;
-        let results = (queries.iter()).map(|query| query.decode_result(&mut decoder));
+        let (mut results, mut pages) = (Vec::with_capacity(queries.len()), BTreeMap::new());
+        for (index, query) in queries.iter().enumerate() {
+            results.push(match query.kind {
+                QueryKind::Get => Vec::from_iter(decoder.read_optional(Row::decode)?),
+                QueryKind::Scan => decoder.read_array(Row::decode)?,
+                QueryKind::Find | QueryKind::Count => {
+                    let (summary, rows) = PageSummary::decode(&mut decoder, query.kind)?;
+                    pages.insert(index, summary);
+                    rows
+                }
+            });
+        }
         Ok(Self {
             lsn,
-            results: results.collect::<Result<_>>()?,
+            results,
+            pages,
         })
     }
 

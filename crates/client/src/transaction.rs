@@ -181,7 +181,7 @@ impl Transaction {
         self.operations.add_integer(columns.len());
         for &(name, value) in columns {
             self.operations.add(name);
-            self.add_value(value);
+            self.operations.add_value(value);
         }
         self
     }
@@ -199,14 +199,7 @@ impl Transaction {
     fn add_condition(&mut self, condition: (&str, Comparison, ColumnValue)) -> &mut Self {
         let (column, comparison, value) = condition;
         self.operations.add(column).add(comparison.as_str());
-        self.add_value(value);
+        self.operations.add_value(value);
         self
-    }
-
-    fn add_value(&mut self, value: ColumnValue) {
-        match value {
-            ColumnValue::Int(integer) => self.operations.add_integer(integer),
-            ColumnValue::Bytes(bytes) => self.operations.add(bytes),
-        };
     }
 }

@@ -44,11 +44,7 @@ impl Table {
     /// Returns the index and definition of a column. The search starts at `start_index`, which
     /// makes it one comparison for clients that list columns in definition order.
     #[inline]
-    pub(crate) fn find_column(
-        &self,
-        name: &[u8],
-        start_index: usize,
-    ) -> Result<(usize, &Column), Error> {
+    pub fn find_column(&self, name: &[u8], start_index: usize) -> Result<(usize, &Column), Error> {
         let columns = &self.definition.columns;
         let index = match columns.get(start_index) {
             Some(column) if column.name.as_bytes() == name => Some(start_index),

@@ -44,6 +44,7 @@ pub use catalog::{Catalog, Table};
 pub use clock::{Clock, SystemClock};
 pub use commit::{
     ClientId, CommitBatch, CompletionQueue, ImportPart, Outcome, PendingOutcomes, WriteRequest,
+    parse_value,
 };
 pub use database::{CheckpointPin, Database};
 pub use digest::{compute_cancellable_digest, compute_digest};
@@ -51,7 +52,7 @@ pub use disk_space::{DiskLevel, create_reserve_file, release_reserve_file};
 pub use feed::{Change, FeedSink};
 pub use format::inspect::{get_commit_time, get_commit_uptime_ms, get_epoch_id, get_epoch_term};
 pub use format::patch::decode_patch;
-pub use format::row::{Value, decode_row};
+pub use format::row::{Value, append_column, decode_row, get_column};
 pub use leadership::EpochStart;
 pub use membership::{LoggedMembership, Membership, NodeId, Peer, ProcessId};
 pub use memory_plan::MemoryPlan;

@@ -249,7 +249,7 @@ impl<'a> Arguments<'a> {
         self.take_number("version").map(ExpectedVersion::Exactly)
     }
 
-    fn take_condition(&mut self) -> Result<Condition<'a>, Error> {
+    pub(crate) fn take_condition(&mut self) -> Result<Condition<'a>, Error> {
         let column = self.take_bytes("column")?;
         let keyword = self.take_keyword("comparison")?;
         let comparison = (Comparison::VARIANTS.iter().copied())

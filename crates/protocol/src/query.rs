@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
-use crate::{Arguments, Error};
+use crate::{Arguments, Error, Find};
 
 const DEFAULT_MIN_LSN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -21,7 +21,7 @@ pub struct ReadOptions {
 }
 
 /// One query of a `READ`.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug)]
 pub enum Query<'a> {
     /// Reads one row.
     Get {
@@ -41,6 +41,8 @@ pub enum Query<'a> {
         /// The maximum row count.
         limit: u64,
     },
+    /// Finds or counts the rows that satisfy conditions.
+    Find(Box<Find<'a>>),
 }
 
 /// The keys from `lower` up to, but excluding, `upper`.
@@ -60,25 +62,36 @@ impl<'a> KeyRange<'a> {
             .is_some_and(|upper| *upper <= self.lower)
     }
 
-    fn restrict_lower(&mut self, lower: Cow<'a, [u8]>) {
+    /// Removes the keys below `lower`.
+    pub fn restrict_lower(&mut self, lower: Cow<'a, [u8]>) {
         // `memcmp` takes over 100 ns on the dangling pointer of an empty slice.
         if self.lower.is_empty() || lower > self.lower {
             self.lower = lower;
         }
     }
 
-    fn restrict_upper(&mut self, upper: Cow<'a, [u8]>) {
+    /// Removes the keys from `upper` on.
+    pub fn restrict_upper(&mut self, upper: Cow<'a, [u8]>) {
         if self.upper.as_ref().is_none_or(|current| upper < *current) {
             self.upper = Some(upper);
         }
     }
 
-    fn restrict_to_prefix(&mut self, prefix: &'a [u8]) {
-        self.restrict_lower(prefix.into());
+    /// Removes the keys that do not start with `prefix`.
+    pub fn restrict_to_prefix(&mut self, prefix: Cow<'a, [u8]>) {
         if let Some(index) = prefix.iter().rposition(|&byte| byte != u8::MAX) {
             let mut upper = prefix[..=index].to_vec();
             upper[index] += 1;
             self.restrict_upper(upper.into());
+        }
+        self.restrict_lower(prefix);
+    }
+
+    /// Removes `key` and the keys that precede it in ascending order or, if `is_reverse`, in descending order.
+    pub fn continue_after(&mut self, key: &[u8], is_reverse: bool) {
+        match is_reverse {
+            true => self.restrict_upper(key.to_vec().into()),
+            false => self.restrict_lower([key, &[0]].concat().into()),
         }
     }
 }
@@ -115,11 +128,15 @@ impl<'a> Arguments<'a> {
                 key: self.take_key("key")?,
             }),
             b"SCAN" => self.take_scan(),
+            b"FIND" => Ok(Query::Find(Box::new(self.take_find()?))),
             b"MINLSN" | b"TIMEOUT" | b"MAXLAG" | b"SNAPSHOT" => {
                 Err(keyword.reject("the options of READ before its first query"))
             }
             b"REV" => Err(keyword.reject("LIMIT as the last option of a SCAN")),
-            _ => Err(keyword.reject("GET or SCAN")),
+            b"WHERE" | b"COLUMNS" | b"CURSOR" => {
+                Err(keyword.reject("LIMIT or COUNT as the last option of a FIND"))
+            }
+            _ => Err(keyword.reject("GET, SCAN or FIND")),
         }
     }
 
@@ -129,9 +146,9 @@ impl<'a> Arguments<'a> {
         loop {
             let keyword = self.take_keyword("LIMIT, which ends a SCAN")?;
             match keyword.as_bytes() {
-                b"PREFIX" => range.restrict_to_prefix(self.take_key("PREFIX")?),
+                b"PREFIX" => range.restrict_to_prefix(self.take_key("PREFIX")?.into()),
                 b"FROM" => range.restrict_lower(self.take_key("FROM")?.into()),
-                b"AFTER" => range.restrict_lower([self.take_key("AFTER")?, &[0]].concat().into()),
+                b"AFTER" => range.continue_after(self.take_key("AFTER")?, false),
                 b"BEFORE" => range.restrict_upper(self.take_key("BEFORE")?.into()),
                 b"REV" => is_reverse = true,
                 b"LIMIT" => {

@@ -114,6 +114,13 @@ impl<'a> ReplyWriter<'a> {
         self.output.extend_from_slice(bytes);
     }
 
+    /// Inserts what `write` writes at `offset`. Arrays that began after it must have ended.
+    pub fn insert_elements(&mut self, offset: usize, write: impl FnOnce(&mut Self)) {
+        let end_offset = self.output.len();
+        write(self);
+        self.output[offset..].rotate_left(end_offset - offset);
+    }
+
     /// Writes null.
     pub fn write_null(&mut self) {
         self.output.extend_from_slice(match self.version {

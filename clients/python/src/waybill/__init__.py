@@ -26,6 +26,7 @@ from waybill.feed import (
     Put,
     PutIfAbsent,
 )
+from waybill.find import Count, CountPage, Find, Page
 from waybill.imports import Import
 from waybill.query import Get, Query, ReadReply, Scan
 from waybill.snapshot import Snapshot
@@ -41,6 +42,8 @@ __all__ = [
     "Comparison",
     "ConflictError",
     "ConnectError",
+    "Count",
+    "CountPage",
     "CreateTable",
     "Delete",
     "DeleteRange",
@@ -48,12 +51,14 @@ __all__ = [
     "DropTable",
     "Expire",
     "FeedTransaction",
+    "Find",
     "Get",
     "Import",
     "IneligibleNodeError",
     "Key",
     "Merge",
     "OutcomeUnknownError",
+    "Page",
     "PipelineError",
     "Put",
     "PutIfAbsent",

@@ -11,6 +11,7 @@ from typing import Any, Literal
 from waybill.commits import Committer, check_commit_ids, create_unsent_error
 from waybill.errors import ConnectError, OutcomeUnknownError, PipelineError, WaybillError
 from waybill.feed import ChangeFeed
+from waybill.find import Count, Find, iter_pages
 from waybill.imports import Import
 from waybill.monitor import Monitor, Options
 from waybill.query import Get, Query, ReadReply, Scan, encode_queries
@@ -202,6 +203,28 @@ class Client:
     def scan(self, scan: Scan[T]) -> list[Row[T]]:
         """Returns the rows that `scan` selects. See `open_snapshot` for long scans."""
         return self.read(scan)[scan]
+
+    def find(self, find: Find[T]) -> list[Row[T]]:
+        """Returns the rows that `find` selects, all from one state.
+
+        That takes one request, or a snapshot if one request may not examine enough rows.
+        """
+        return [row for page in self._read_all_pages(find) for row in page.rows]
+
+    def count(self, find: Find[Any]) -> int:
+        """Returns the number of rows that `find` selects, in one state. It reads as `find` does."""
+        return sum(page.count for page in self._read_all_pages(Count(find)))
+
+    def _read_all_pages(self, query: Any) -> list[Any]:
+        """Returns the pages of `query`, which is a `Find` or a `Count`."""
+        reply = self.read(query)
+        page = reply[query]
+        if (remainder := query.continue_after(page)) is None:
+            return [page]
+        with self.open_snapshot() as snapshot:
+            if snapshot.lsn == reply.lsn:
+                return [page, *iter_pages(snapshot.read, remainder)]
+            return list(iter_pages(snapshot.read, query))
 
     def open_snapshot(self) -> Snapshot:
         """Pins a state that reflects all that this session has seen, on a node not isolated."""

@@ -12,7 +12,7 @@ from typing import Any
 
 from waybill.connection import PENDING, encode_command
 from waybill.errors import ColumnTypeError, WaybillError
-from waybill.query import Query, Scan
+from waybill.query import Get, Query, Scan
 from waybill.router import ReadPolicy, Router
 from waybill.table import Table
 from waybill.topology import Node
@@ -33,6 +33,9 @@ class SchemaCache:
         """Raises if an optional field has no column. `node` has answered `queries` with `reply`."""
         lsn, results = reply
         for query, result in zip(queries, results, strict=True):
+            # The server checks the columns of the other queries.
+            if not isinstance(query, Get | Scan):
+                continue
             table = query.table
             rows = result if isinstance(query, Scan) else filter(None, [result])
             if not table.optional_columns or self._has_listed_columns(table, rows):

@@ -9,6 +9,7 @@ from typing import Any
 
 from waybill.connection import encode_command
 from waybill.errors import ServerError, WaybillError
+from waybill.find import Count, Find, iter_pages
 from waybill.query import Query, ReadReply, Scan, encode_queries
 from waybill.router import ReadPolicy
 from waybill.session import Session
@@ -60,6 +61,15 @@ class Snapshot:
                 return
             last_key, _, _ = page[-1]
             scan = scan.continue_after(last_key)
+
+    def find_all(self, find: Find[T]) -> Iterator[Row[T]]:
+        """Yields the rows that `find` selects, which it fetches page by page."""
+        for page in iter_pages(self.read, find):
+            yield from page.rows
+
+    def count(self, find: Find[Any]) -> int:
+        """Returns the number of rows that `find` selects."""
+        return sum(page.count for page in iter_pages(self.read, Count(find)))
 
     def close(self) -> None:
         """Releases the snapshot. If that fails, the node releases it after its timeout."""

@@ -44,6 +44,14 @@ _COLUMN_TYPES: dict[type, tuple[bytes, Callable[[Any], bytes], Callable[[bytes],
 }
 
 
+def encode_operand(value: Value) -> bytes:
+    """Encodes a value by its own type, for a column that the server checks it against."""
+    for value_type in type(value).__mro__:
+        if value_type in _COLUMN_TYPES:
+            return _COLUMN_TYPES[value_type][1](value)
+    raise TypeError(f"expected a value of a column type, got {value!r:.60}")
+
+
 class _Column:
     def __init__(self, name: str, annotation: Any) -> None:
         is_union = typing.get_origin(annotation) in (typing.Union, types.UnionType)

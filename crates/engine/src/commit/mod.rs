@@ -25,6 +25,7 @@ pub use backlog::ClientId;
 pub(crate) use backlog::LoadRequest;
 pub use batch::CommitBatch;
 pub(crate) use budget::ReadSetBudget;
+pub use columns::parse_value;
 pub(crate) use completion::Completion;
 pub use completion::{CompletionQueue, PendingOutcomes};
 pub use imports::ImportPart;

@@ -5,9 +5,10 @@ use std::ops::Range;
 
 use waybill_engine::View;
 use waybill_protocol::{Arguments, Error, ProtocolVersion, ReplyWriter};
+use waybill_query::{Plan, ReadSource};
 use waybill_store::{IoMode, LOOKUP_BATCH_LENGTH, run_interleaved};
 
-use super::query::{BoundQuery, Lookup, ReadContext};
+use super::query::{Lookup, ReadContext, ReadGuard, ReplySink, look_up_query};
 use super::{Interruption, MAX_INLINE_ARGUMENT_COUNT};
 use crate::counters;
 
@@ -15,7 +16,7 @@ use crate::counters;
 /// and the memory between two checks of its reply's length.
 pub struct Group<'a> {
     context: ReadContext<'a>,
-    queries: Vec<BoundQuery<'a>>,
+    queries: Vec<Plan<'a>>,
     /// Parallel to `queries`, once they are looked up.
     lookups: Vec<Result<Lookup<'a>, Interruption>>,
 }
@@ -32,8 +33,7 @@ impl<'a> Group<'a> {
     pub fn new(view: &'a View, io_mode: IoMode, version: ProtocolVersion, capacity: usize) -> Self {
         Self {
             context: ReadContext {
-                view,
-                io_mode,
+                source: ReadSource { view, io_mode },
                 version,
             },
             queries: Vec::with_capacity(capacity),
@@ -56,14 +56,17 @@ impl<'a> Group<'a> {
 
     fn add_queries(&mut self, mut queries: Arguments<'a>) -> Result<Arguments<'a>, Interruption> {
         if queries.is_empty() {
-            return Err(Error::invalid("READ needs at least one GET or SCAN").into());
+            return Err(Error::invalid("READ needs at least one GET, SCAN or FIND").into());
         }
-        if queries.len() > MAX_INLINE_ARGUMENT_COUNT && self.context.io_mode == IoMode::CacheOnly {
+        if queries.len() > MAX_INLINE_ARGUMENT_COUNT
+            && self.context.source.io_mode == IoMode::CacheOnly
+        {
             return Err(Interruption::WouldBlock);
         }
+        let catalog = self.context.source.view.get_schema();
         let end_index = self.queries.len() + LOOKUP_BATCH_LENGTH;
         while !queries.is_empty() && self.queries.len() < end_index {
-            (self.queries).push(BoundQuery::take_from(&mut queries, self.context.view)?);
+            (self.queries).push(Plan::bind_query(catalog, queries.take_query()?)?);
         }
         Ok(queries)
     }
@@ -71,42 +74,39 @@ impl<'a> Group<'a> {
     /// Calls `note_miss` with the index of each query that would block, right after its last step.
     pub fn look_up(&mut self, mut note_miss: impl FnMut(usize)) {
         (self.lookups).resize_with(self.queries.len(), || Ok(Lookup::Skipped));
-        let context = ReadContext {
-            io_mode: IoMode::CacheOnly,
-            ..self.context
-        };
+        let mut context = self.context;
+        context.source.io_mode = IoMode::CacheOnly;
         let finish = |index, mut lookup| {
             if matches!(lookup, Err(Interruption::WouldBlock)) {
                 note_miss(index);
                 // Rows from the disk can be large, so they are loaded one at a time.
-                if self.context.io_mode == IoMode::Blocking {
+                if self.context.source.io_mode == IoMode::Blocking {
                     lookup = Ok(Lookup::Skipped);
                 }
             }
             self.lookups[index] = lookup;
         };
-        run_interleaved(&self.queries, |query| query.look_up(context), finish);
+        run_interleaved(&self.queries, |plan| look_up_query(plan, context), finish);
     }
 
     fn write_results(
         &mut self,
         indexes: Range<usize>,
         writer: &mut ReplyWriter<'_>,
-        mut check_length: impl FnMut(usize) -> Result<(), Interruption>,
+        guard: &mut ReadGuard<impl FnMut(usize) -> Result<(), Interruption>>,
     ) -> Result<(), Interruption> {
         // Long scans run even after a lookup has missed, so that their disk reads overlap with it.
         let mut result = Ok(());
         for index in indexes {
             match mem::replace(&mut self.lookups[index], Ok(Lookup::Skipped)) {
                 Err(Interruption::WouldBlock) => result = Err(Interruption::WouldBlock),
-                lookup => self.queries[index].write_result(
-                    self.context,
-                    lookup?,
-                    writer,
-                    &mut check_length,
-                )?,
+                lookup => {
+                    let plan = &self.queries[index];
+                    ReplySink::new(plan, self.context.source, writer, guard)
+                        .write_result(plan, lookup?)?;
+                }
             }
-            check_length(writer.get_offset())?;
+            (guard.check_length)(writer.get_offset())?;
         }
         result
     }
@@ -149,23 +149,23 @@ impl<'a> StartedRead<'a> {
         self,
         group: &mut Group<'a>,
         writer: &mut ReplyWriter<'_>,
-        mut check_length: impl FnMut(usize) -> Result<(), Interruption>,
+        check_length: impl FnMut(usize) -> Result<(), Interruption>,
     ) -> Result<(), Interruption> {
         let (mut remainder, mut result_count) = (self.remainder?, self.queries.len());
         let ReadContext {
-            view,
-            io_mode,
+            source: ReadSource { view, io_mode },
             version,
         } = group.context;
+        let mut guard = ReadGuard::new(check_length);
         writer.begin_array(2);
         writer.write_integer(view.get_lsn());
         let results = writer.begin_unsized_array(result_count);
-        group.write_results(self.queries, writer, &mut check_length)?;
+        group.write_results(self.queries, writer, &mut guard)?;
         while !remainder.is_empty() {
             let mut group = Group::new(view, io_mode, version, LOOKUP_BATCH_LENGTH);
             remainder = group.add_queries(remainder)?;
             group.look_up(|_| {});
-            group.write_results(0..group.queries.len(), writer, &mut check_length)?;
+            group.write_results(0..group.queries.len(), writer, &mut guard)?;
             result_count += group.queries.len();
         }
         writer.end_unsized_array(results, result_count);

@@ -33,7 +33,7 @@ pub const MAX_INLINE_REPLY_BYTES: usize = 256 << 10;
 const MAX_INLINE_ARGUMENT_COUNT: usize = 3000;
 
 /// Why a read stopped before its end.
-enum Interruption {
+pub enum Interruption {
     /// The read needs the disk, or would occupy the I/O thread for too long.
     WouldBlock,
     /// The output has exceeded the limit of this attempt.

@@ -3,33 +3,31 @@
 
 use std::ops::ControlFlow;
 
-use waybill_engine::{Table, View};
-use waybill_protocol::{Arguments, Error, ProtocolVersion, Query, ReplyWriter};
-use waybill_store::{CachedRows, IoMode, Row, ScanOptions, run_alone};
+use waybill_engine::Table;
+use waybill_protocol::{ProtocolVersion, ReplyWriter};
+use waybill_query::{FindPlan, Plan, ReadSource, RowSink, ScanPlan, WorkBudget};
+use waybill_store::{CachedRows, IoMode, Row, run_alone};
 
 use super::Interruption;
 use super::rows::write_row;
 
 /// The lookup of a short scan encodes its rows into a buffer. A longer scan writes straight into the
 /// reply, in the second phase.
-const MAX_SHORT_SCAN_ROW_COUNT: u64 = 64;
+const MAX_SHORT_SCAN_ROW_COUNT: usize = 64;
 const MAX_SHORT_SCAN_BYTES: usize = 32 << 10;
 const TYPICAL_SCAN_BYTES: usize = 2048;
 /// After this many rows, an I/O thread abandons a scan whose `LIMIT` would make the reply too long.
 const SAMPLED_ROW_COUNT: usize = 128;
+/// A read that may not block is abandoned once its `FIND`s have done this much work.
+const MAX_INLINE_WORK_BYTES: usize = 1 << 20;
+/// A `FIND` that adds no row checks the limits of its read after this much work.
+const CHECKED_WORK_BYTES: usize = 64 << 10;
 
 /// What all queries of a `READ` share.
 #[derive(Clone, Copy)]
 pub struct ReadContext<'a> {
-    pub view: &'a View,
-    pub io_mode: IoMode,
+    pub source: ReadSource<'a>,
     pub version: ProtocolVersion,
-}
-
-/// A query with its table.
-pub struct BoundQuery<'a> {
-    table: &'a Table,
-    query: Query<'a>,
 }
 
 /// What the first phase of a query has found.
@@ -38,140 +36,172 @@ pub enum Lookup<'a> {
     CachedRows(CachedRows),
     /// The result of another short scan, which grows while other lookups run.
     EncodedRows(Vec<u8>),
-    /// A long scan has no first phase, nor has a query that must wait for the disk.
+    /// A long scan and a `FIND` have no first phase, nor has a query that must wait for the disk.
     Skipped,
 }
 
-impl<'a> BoundQuery<'a> {
-    #[inline]
-    pub fn take_from(queries: &mut Arguments<'a>, view: &'a View) -> Result<Self, Error> {
-        let query = queries.take_query()?;
-        let (Query::Get { table, .. } | Query::Scan { table, .. }) = query;
-        let table = view.get_schema().find_table(table)?;
-        Ok(Self { table, query })
-    }
+/// Decides whether a read may continue.
+pub struct ReadGuard<F> {
+    /// Is called before each row, with the offset that the writer will reach.
+    pub check_length: F,
+    work_bytes: usize,
+}
 
-    /// An interleaved lookup.
-    pub async fn look_up(&self, context: ReadContext<'a>) -> Result<Lookup<'a>, Interruption> {
-        match self.query {
-            Query::Get { key, .. } => {
-                let row = context.view.find_row(self.table.id, key, context.io_mode);
-                Ok(Lookup::Row(row.await?))
+impl<F: FnMut(usize) -> Result<(), Interruption>> ReadGuard<F> {
+    pub fn new(check_length: F) -> Self {
+        Self {
+            check_length,
+            work_bytes: 0,
+        }
+    }
+}
+
+/// An interleaved lookup.
+pub async fn look_up_query<'a>(
+    plan: &Plan<'a>,
+    context: ReadContext<'a>,
+) -> Result<Lookup<'a>, Interruption> {
+    match plan {
+        Plan::Get(get) => Ok(Lookup::Row(get.find_row(context.source).await?)),
+        Plan::Scan(scan) if scan.limit <= MAX_SHORT_SCAN_ROW_COUNT => {
+            if let Some(rows) = scan.find_cached_rows(context.source.view).await {
+                return Ok(Lookup::CachedRows(rows));
             }
-            Query::Scan { limit, .. } if limit > MAX_SHORT_SCAN_ROW_COUNT => Ok(Lookup::Skipped),
-            Query::Scan { .. } => {
-                if let Some(scan) = self.get_scan_options()
-                    && let Some(rows) = context.view.find_cached_rows(self.table.id, scan).await
-                {
-                    return Ok(Lookup::CachedRows(rows));
-                }
-                let mut rows = Vec::with_capacity(TYPICAL_SCAN_BYTES);
-                let mut writer = ReplyWriter::new(&mut rows, context.version);
-                let check_length =
-                    |length| Interruption::check_length(length, MAX_SHORT_SCAN_BYTES);
-                match self.write_scan(context, &mut writer, check_length).await {
-                    Err(Interruption::TooLong) => return Ok(Lookup::Skipped),
-                    result => result?,
-                }
-                Ok(Lookup::EncodedRows(rows))
+            let mut rows = Vec::with_capacity(TYPICAL_SCAN_BYTES);
+            let mut writer = ReplyWriter::new(&mut rows, context.version);
+            let mut guard =
+                ReadGuard::new(|length| Interruption::check_length(length, MAX_SHORT_SCAN_BYTES));
+            let mut sink = ReplySink::new(plan, context.source, &mut writer, &mut guard);
+            match sink.write_scan(scan).await {
+                Err(Interruption::TooLong) => return Ok(Lookup::Skipped),
+                result => result?,
             }
+            Ok(Lookup::EncodedRows(rows))
+        }
+        Plan::Scan(_) | Plan::Find(_) => Ok(Lookup::Skipped),
+    }
+}
+
+/// Writes the result of one query.
+pub struct ReplySink<'a, 'w, F> {
+    table: &'a Table,
+    source: ReadSource<'a>,
+    writer: &'a mut ReplyWriter<'w>,
+    guard: &'a mut ReadGuard<F>,
+    start_offset: usize,
+    row_count: usize,
+    /// The number of rows to which the first ones are extrapolated, or 0.
+    expected_row_count: usize,
+}
+
+impl<'a, 'w, F: FnMut(usize) -> Result<(), Interruption>> ReplySink<'a, 'w, F> {
+    #[inline]
+    pub fn new(
+        plan: &Plan<'a>,
+        source: ReadSource<'a>,
+        writer: &'a mut ReplyWriter<'w>,
+        guard: &'a mut ReadGuard<F>,
+    ) -> Self {
+        Self {
+            table: plan.get_table(),
+            source,
+            start_offset: writer.get_offset(),
+            writer,
+            guard,
+            row_count: 0,
+            expected_row_count: 0,
         }
     }
 
-    /// Calls `check_length` with the offset that the writer will reach, before each row.
+    #[inline]
     pub fn write_result(
-        &self,
-        context: ReadContext<'_>,
+        &mut self,
+        plan: &Plan<'_>,
         lookup: Lookup<'_>,
-        writer: &mut ReplyWriter<'_>,
-        mut check_length: impl FnMut(usize) -> Result<(), Interruption>,
     ) -> Result<(), Interruption> {
-        match lookup {
-            Lookup::Row(row) => {
-                let value_length = row.as_ref().map_or(0, |row| row.get_value().len());
-                check_length(writer.get_offset() + value_length)?;
-                self.write_found_row(writer, row);
+        match (plan, lookup) {
+            (Plan::Get(get), lookup) => {
+                let row = match lookup {
+                    Lookup::Row(row) => row,
+                    _ => run_alone(get.find_row(self.source))?,
+                };
+                match row {
+                    Some(row) => self.add_row(get.key, row.get_version(), row.get_value())?,
+                    None => self.writer.write_null(),
+                }
             }
-            Lookup::CachedRows(rows) => {
-                writer.begin_array(rows.get_row_count());
-                let flow = rows.visit_rows(|key, version, value| {
-                    if let Err(interruption) = check_length(writer.get_offset() + value.len()) {
-                        return ControlFlow::Break(interruption);
-                    }
-                    write_row(writer, self.table, key, version, value);
-                    ControlFlow::Continue(())
+            (_, Lookup::CachedRows(rows)) => {
+                self.writer.begin_array(rows.get_row_count());
+                let flow = rows.visit_rows(|key, version, row| {
+                    (self.add_row(key, version, row))
+                        .map_or_else(ControlFlow::Break, ControlFlow::Continue)
                 });
                 flow.break_value().map_or(Ok(()), Err)?;
             }
-            Lookup::EncodedRows(rows) => writer.write_encoded(&rows),
-            Lookup::Skipped if let Query::Get { key, .. } = self.query => {
-                let row = run_alone(context.view.find_row(self.table.id, key, context.io_mode))?;
-                self.write_result(context, Lookup::Row(row), writer, check_length)?;
-            }
-            Lookup::Skipped => run_alone(self.write_scan(context, writer, check_length))?,
+            (_, Lookup::EncodedRows(rows)) => self.writer.write_encoded(&rows),
+            (Plan::Scan(scan), _) => run_alone(self.write_scan(scan))?,
+            (Plan::Find(find), _) => self.write_page(find)?,
         }
         Ok(())
     }
 
-    fn write_found_row(&self, writer: &mut ReplyWriter<'_>, row: Option<Row<'_>>) {
-        match (row, &self.query) {
-            (Some(row), Query::Get { key, .. }) => {
-                write_row(writer, self.table, key, row.get_version(), row.get_value());
-            }
-            _ => writer.write_null(),
+    async fn write_scan(&mut self, scan: &ScanPlan<'_>) -> Result<(), Interruption> {
+        if self.source.io_mode == IoMode::CacheOnly {
+            self.expected_row_count = scan.limit;
         }
+        let rows = self.writer.begin_unsized_array(scan.limit);
+        scan.read_rows(self.source, self).await?;
+        self.writer.end_unsized_array(rows, self.row_count);
+        Ok(())
     }
 
-    /// Returns `None` unless the query is a scan whose range can have a key.
+    #[inline(never)]
+    fn write_page(&mut self, find: &FindPlan<'_>) -> Result<(), Interruption> {
+        self.writer.begin_array(2);
+        let cursor_offset = self.writer.get_offset();
+        let rows = (find.limit).map(|limit| self.writer.begin_unsized_array(limit));
+        let page = find.read_page(self.source, WorkBudget::default(), self)?;
+        match rows {
+            Some(rows) => self.writer.end_unsized_array(rows, page.row_count),
+            None => self.writer.write_integer(page.row_count as u64),
+        }
+        self.writer
+            .insert_elements(cursor_offset, |writer| match &page.cursor {
+                Some(cursor) => writer.write_bytes(cursor.as_bytes()),
+                None => writer.write_null(),
+            });
+        Ok(())
+    }
+}
+
+impl<F: FnMut(usize) -> Result<(), Interruption>> RowSink for ReplySink<'_, '_, F> {
+    type Error = Interruption;
+
+    #[inline(always)]
+    fn add_row(&mut self, key: &[u8], version: u64, row: &[u8]) -> Result<(), Interruption> {
+        let mut offset = self.writer.get_offset();
+        if self.row_count == SAMPLED_ROW_COUNT && self.expected_row_count > 0 {
+            let factor = self.expected_row_count / SAMPLED_ROW_COUNT;
+            let length = (offset - self.start_offset).saturating_mul(factor);
+            offset = length.saturating_add(self.start_offset);
+        }
+        (self.guard.check_length)(offset.saturating_add(row.len()))?;
+        write_row(self.writer, self.table, key, version, row);
+        self.row_count += 1;
+        Ok(())
+    }
+
     #[inline]
-    fn get_scan_options(&self) -> Option<ScanOptions<'_>> {
-        match self.query {
-            Query::Scan {
-                ref range,
-                is_reverse,
-                limit,
-                ..
-            } if !range.is_empty() => Some(ScanOptions {
-                lower: &range.lower,
-                upper: range.upper.as_deref(),
-                is_reverse,
-                limit: limit as usize,
-            }),
-            _ => None,
+    fn record_work(&mut self, work_bytes: usize) -> Result<(), Interruption> {
+        let guard = &mut *self.guard;
+        guard.work_bytes += work_bytes;
+        if self.source.io_mode != IoMode::Blocking {
+            return Interruption::check_length(guard.work_bytes, MAX_INLINE_WORK_BYTES);
         }
-    }
-
-    async fn write_scan(
-        &self,
-        ReadContext { view, io_mode, .. }: ReadContext<'_>,
-        writer: &mut ReplyWriter<'_>,
-        mut check_length: impl FnMut(usize) -> Result<(), Interruption>,
-    ) -> Result<(), Interruption> {
-        let Some(scan) = self.get_scan_options() else {
-            writer.begin_array(0);
-            return Ok(());
-        };
-        let (table, start_offset) = (self.table, writer.get_offset());
-        let rows = writer.begin_unsized_array(scan.limit);
-        let (mut row_count, mut result) = (0, Ok(()));
-        let visit_row = |key: &[u8], version, value: &[u8]| {
-            let mut length = writer.get_offset() - start_offset;
-            if io_mode == IoMode::CacheOnly && row_count == SAMPLED_ROW_COUNT {
-                length = length.saturating_mul(scan.limit / row_count);
-            }
-            if let Err(interruption) =
-                check_length(length.saturating_add(start_offset + value.len()))
-            {
-                result = Err(interruption);
-                return ControlFlow::Break(());
-            }
-            write_row(writer, table, key, version, value);
-            row_count += 1;
-            ControlFlow::Continue(())
-        };
-        view.visit_rows(table.id, scan, io_mode, visit_row).await?;
-        result?;
-        writer.end_unsized_array(rows, row_count);
+        if guard.work_bytes >= CHECKED_WORK_BYTES {
+            guard.work_bytes = 0;
+            (guard.check_length)(self.writer.get_offset())?;
+        }
         Ok(())
     }
 }

@@ -38,6 +38,9 @@ fn cold_pipeline_gets_the_replies_of_a_warm_one_in_order() {
             "READ SCAN t PREFIX {run_index}/ LIMIT {}",
             10 * run_index
         ));
+        reads.push(format!(
+            "READ FIND t FROM {run_index}/00100 WHERE s GE a LIMIT 5 FIND t PREFIX {run_index} COUNT"
+        ));
     }
     let reads: Vec<&str> = reads.iter().map(String::as_str).collect();
     let execute_reads = |primary: &Node| -> Vec<String> {

@@ -19,6 +19,7 @@ mod memory;
 mod monitoring;
 mod outdated_disks;
 mod protocol;
+mod queries;
 mod recovery;
 mod repair;
 mod repair_sources;

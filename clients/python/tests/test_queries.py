@@ -1,0 +1,65 @@
+"""`Find` and `Count` against a cluster."""
+
+from dataclasses import dataclass
+
+import pytest
+
+from waybill import Client, Count, Find, ServerError, Table
+
+EXAMINED_ROW_LIMIT = 100_000
+
+
+@dataclass
+class Parcel:
+    grams: int
+    depot: str | None = None
+
+
+@dataclass
+class Location:
+    depot: str | None
+
+
+def test_find_and_count_follow_cursors_past_the_examined_row_limit(cluster):
+    parcels = Table("found_parcels", Parcel)
+    with Client(cluster.addresses) as client:
+        client.create_table(parcels)
+        with client.begin_import() as manifest:
+            for number in range(EXAMINED_ROW_LIMIT + 10):
+                manifest.put(parcels, f"{number:06}", Parcel(number % 50_000, "AMS"))
+            manifest.commit()
+
+        count = Count(Find(parcels))
+        page = client.read(count)[count]
+        assert page.count == EXAMINED_ROW_LIMIT
+        assert client.count(Find(parcels, cursor=page.cursor)) == 10
+        assert client.count(Find(parcels)) == EXAMINED_ROW_LIMIT + 10
+
+        light = [("grams", "LT", 2), ("depot", "EQ", "AMS")]
+        rows = client.find(Find(parcels, where=light, limit=5))
+        assert [int(row.key) for row in rows] == [0, 1, 50_000, 50_001, 100_000]
+        assert len(client.find(Find(parcels, where=light))) == 6
+
+        locations = Table(parcels.name, Location)
+        bounds = {"prefix": "0", "start_at": "000001", "end_before": "050001"}
+        rows = client.find(Find(locations, where=light, reverse=True, **bounds))
+        assert [(row.key, row.value.depot) for row in rows] == [
+            (b"050000", "AMS"),
+            (b"000001", "AMS"),
+        ]
+
+
+def test_bad_arguments_name_their_cause(cluster):
+    @dataclass
+    class Misspelled:
+        depto: str | None
+
+    parcels = Table("misspelled_parcels", Parcel)
+    with Client(cluster.addresses) as client:
+        client.create_table(parcels)
+        with pytest.raises(ServerError, match='no such column "depto"'):
+            client.find(Find(Table(parcels.name, Misspelled)))
+        with pytest.raises(TypeError, match=r"got 1\.5"):
+            client.count(Find(parcels, where=[("grams", "EQ", 1.5)]))
+        with pytest.raises(ValueError, match="limit=5"):
+            client.count(Find(parcels, limit=5))

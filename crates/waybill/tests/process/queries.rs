@@ -1,0 +1,76 @@
+//! `FIND` through the protocol and the Rust client. The crate `waybill-query` tests its results.
+
+use tempfile::tempdir;
+use waybill_client::{Comparison, Find, Query, Result, Row, Transaction};
+
+use crate::harness::{Node, TestCluster, assert_contains};
+
+const MAX_EXAMINED_ROW_COUNT: usize = 100_000;
+
+#[test]
+fn find_replies_with_a_cursor_and_rows_or_a_count_also_in_a_snapshot() {
+    let primary = Node::create_primary("");
+    let mut client = primary.connect();
+    client.execute_for_number("TABLE.CREATE u n INT s TEXT");
+    let lsn = client.execute_for_number("COMMIT - PUT u a 2 n 9 s x PUT u b 2 n 10 s y PUT u c 0");
+    let snapshot = client.execute("SNAPSHOT.OPEN");
+    let snapshot_id = snapshot.trim_end_matches(']').split(' ').nth(1).unwrap();
+    client.execute_for_number("COMMIT - DELETE u b");
+
+    let mut read =
+        |queries: &str| client.execute(&format!("READ SNAPSHOT {snapshot_id} {queries}"));
+    assert_eq!(
+        read("FIND u WHERE n GT 9 COLUMNS 1 s LIMIT 100 GET u z FIND u COUNT"),
+        format!("[{lsn} [[null [[b {lsn} [s y]]]] null [null 3]]]")
+    );
+    let page = read("FIND u REV LIMIT 1");
+    let cursor = page.split(['[', ' ']).nth(4).unwrap();
+    assert_eq!(page, format!("[{lsn} [[{cursor} [[c {lsn} []]]]]]"));
+    assert_eq!(
+        read(&format!("FIND u REV CURSOR {cursor} COUNT")),
+        format!("[{lsn} [[null 2]]]")
+    );
+    assert_contains(
+        &read("FIND u LIMIT 1 WHERE n EQ 1"),
+        "ERR expected LIMIT or COUNT as the last option of a FIND",
+    );
+}
+
+#[tokio::test]
+async fn client_follows_cursors_past_the_examined_row_limit() -> Result<()> {
+    const ROW_COUNT: usize = MAX_EXAMINED_ROW_COUNT + 10;
+    let directory = tempdir().unwrap();
+    let cluster = TestCluster::start(directory.path(), 1);
+    let client = cluster.create_table("t").await;
+    let mut transaction = Transaction::new();
+    for index in 0..ROW_COUNT as i64 {
+        transaction.put(
+            "t",
+            format!("{index:06}"),
+            &[("n", (index % 50_000).into())],
+        );
+    }
+    client.commit(&transaction).await?;
+
+    let all_rows = Find::new("t");
+    let reply = client.read(&[Query::count(&all_rows)]).await?;
+    assert_eq!(reply.get_count(0), MAX_EXAMINED_ROW_COUNT as u64);
+    let remainder = all_rows.clone().with_cursor(reply.get_cursor(0).unwrap());
+    assert_eq!(client.count(&remainder).await?, 10);
+    assert_eq!(client.count(&all_rows).await?, ROW_COUNT as u64);
+
+    let find = all_rows.with_condition("n", Comparison::Less, 2);
+    let list_keys = |rows: Vec<Row>| Vec::from_iter(rows.into_iter().map(|row| row.key));
+    assert_eq!(
+        list_keys(client.find(&find, 5).await?),
+        ["000000", "000001", "050000", "050001", "100000"]
+    );
+    let bounded = find
+        .with_prefix("0")
+        .start_at("000001")
+        .end_before("050001");
+    let rows: Vec<Row> = client.find(&bounded.reverse().with_columns(&[]), 9).await?;
+    assert!(rows[0].columns.is_empty());
+    assert_eq!(list_keys(rows), ["050000", "000001"]);
+    Ok(())
+}
