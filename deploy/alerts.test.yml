@@ -121,3 +121,34 @@ tests:
           - { labels: '{alertname="WaybillLeftAsynchronous"}', value: 1 }
           - { labels: '{alertname="WaybillCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="WaybillBackupOverdue"}', value: 1 }
+
+  - name: a continuous backup that moves to another node, has a gap, and stops
+    interval: 1m
+    input_series:
+      - { series: 'waybill_writable{job="waybill",instance="a"}', values: 1x90 }
+      - { series: 'waybill_backup_age_seconds{job="waybill",instance="a"}', values: 600+60x90 }
+      - { series: 'waybill_backup_interval_seconds{job="waybill",instance="a"}', values: 1x90 }
+      - { series: 'waybill_backup_gap_lsn{job="waybill",instance="a"}', values: 7x90 }
+      - { series: 'waybill_backup_age_seconds{job="waybill",instance="b"}', values: 5x40 65+60x49 }
+      - { series: 'waybill_backup_interval_seconds{job="waybill",instance="b"}', values: 1x90 }
+      - { series: 'waybill_backup_gap_lsn{job="waybill",instance="b"}', values: 0x20 9x9 0x59 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 15m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 25m
+        exp_samples: [{ labels: '{alertname="WaybillBackupGap"}', value: 1 }]
+      - { expr: *firing, eval_time: 40m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 47m
+        exp_samples: [{ labels: '{alertname="WaybillBackupStalled"}', value: 1 }]
+
+  - name: a continuous backup that does not return after its node restarts
+    interval: 1m
+    input_series:
+      - { series: 'waybill_writable{job="waybill",instance="a"}', values: 1x90 }
+      - { series: 'waybill_backup_age_seconds{job="waybill",instance="a"}', values: 5x10 stale }
+      - { series: 'waybill_backup_interval_seconds{job="waybill",instance="a"}', values: 1x10 stale }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="WaybillBackupStalled"}', value: 1 }]

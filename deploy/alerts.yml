@@ -94,7 +94,23 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 14 days. Replace it and send SIGHUP."
-      # A node forgets the report when it restarts, so this looks for a recent one in the history.
+      # A node keeps the last report that it got, so only the newest one of a cluster counts.
+      - record: waybill:newest_backup_age_seconds
+        expr: bottomk by (job) (1, waybill_backup_age_seconds)
+      - alert: WaybillBackupGap
+        expr: waybill_backup_gap_lsn > 0 and waybill:newest_backup_age_seconds
+        labels: { severity: critical }
+        annotations:
+          summary: The backup lacks a part of the log. `waybill restore --list` shows what can be restored.
+      # A node forgets the report when it restarts, so the next two rules also look into the history.
+      - alert: WaybillBackupStalled
+        expr: >-
+          min by (job) (waybill:newest_backup_age_seconds - waybill_backup_interval_seconds) > 120
+          or (min by (job) (last_over_time(waybill_backup_interval_seconds[25h])) unless on (job) waybill_backup_age_seconds)
+        for: 3m
+        labels: { severity: critical }
+        annotations:
+          summary: The continuous backup has stopped archiving commits.
       - alert: WaybillBackupOverdue
         expr: absent(min_over_time(waybill_backup_age_seconds{job="waybill"}[25h]) < 3600)
         for: 1h

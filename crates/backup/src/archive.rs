@@ -9,7 +9,7 @@ use waybill_wal::{DatabaseId, LogPosition, Lsn};
 
 use crate::audit::{VerificationTimes, audit_repository};
 use crate::objects::{LogObject, Object};
-use crate::repository::Head;
+use crate::repository::{Gap, Head};
 use crate::retention::remove_old_objects;
 use crate::writer::Writer;
 use crate::{BackupOptions, ignore_corruption};
@@ -36,6 +36,8 @@ pub struct Archive {
     /// The last frame that was ever archived, if that is after `end`. Nodes must agree with it.
     /// Until `end` has reached its LSN, the head stays there and nothing is removed.
     pub lost_position: Option<LogPosition>,
+    /// It stays in the repository until a backup has ended with it, so a kill does not hide it.
+    pub gap: Option<Gap>,
     stored_head: Option<Head>,
     head_written_at: Instant,
     /// Whether the stored head may have an earlier format version.
@@ -50,6 +52,7 @@ impl Archive {
         let repository = &writer.repository;
         let database_id = ignore_corruption(repository.read_database_id().await)?.flatten();
         let stored_head = ignore_corruption(repository.read_head().await)?.flatten();
+        let gap = ignore_corruption(repository.read_gap().await)?.flatten();
         let head_position = stored_head.map(|head| head.position);
         let end = find_end(&writer, head_position.map_or(0, |position| position.lsn)).await?;
         let last_position = match head_position {
@@ -62,6 +65,7 @@ impl Archive {
             end,
             lost_position: last_position
                 .filter(|last| end.is_none_or(|end| end.position.lsn < last.lsn)),
+            gap,
             stored_head,
             head_written_at: Instant::now(),
             needs_head_upgrade: stored_head.is_some(),
@@ -93,10 +97,22 @@ impl Archive {
 
     /// Keeps the present end restorable while the log is archived from a new checkpoint, which
     /// after a lossy promotion can be older than that end.
-    pub async fn begin_gap(&mut self) -> Result<()> {
+    pub async fn begin_new_range(&mut self) -> Result<()> {
         self.wait_for_maintenance().await?;
         self.write_head().await?;
         self.lost_position = (self.lost_position).or(self.end.map(|end| end.position));
+        Ok(())
+    }
+
+    /// Must precede the manifest from which the backup continues behind `gap`.
+    pub async fn record_gap(&mut self, gap: Gap) -> Result<()> {
+        let earlier = self.gap.unwrap_or(gap);
+        let merged = Gap {
+            after_lsn: gap.after_lsn.min(earlier.after_lsn),
+            last_lsn: gap.last_lsn.max(earlier.last_lsn),
+        };
+        self.writer.write_gap(Some(merged)).await?;
+        self.gap = Some(merged);
         Ok(())
     }
 

@@ -25,7 +25,7 @@ use crate::lease::LeaseLost;
 use crate::reporting::report_backup;
 use crate::session::{Backup, FailureKind, UnsuitableNode};
 use crate::writer::Writer;
-use crate::{Repository, Sources, is_corruption};
+use crate::{Gap, Repository, Sources, is_corruption};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A failure that persists is logged this often.
@@ -46,6 +46,10 @@ pub struct BackupOptions {
     pub checkpoint_interval: Duration,
     /// If set, older checkpoints and their log are removed after each new one.
     pub kept_checkpoint_count: Option<NonZeroUsize>,
+    /// Whether log may be missing between two checkpoints without a [`BackupReport::gap`].
+    pub allows_gaps: bool,
+    /// A continuous backup fails after this time, and `log_interval`, without progress.
+    pub stall_timeout: Duration,
     /// Holds up to five table files at a time.
     pub spool_directory: PathBuf,
 }
@@ -59,6 +63,8 @@ pub struct BackupReport {
     pub table_bytes: u64,
     /// The length of the uploaded frames.
     pub log_bytes: u64,
+    /// A gap that no earlier backup has ended with. The caller must report it as a failure.
+    pub gap: Option<Gap>,
 }
 
 impl fmt::Display for BackupReport {
@@ -67,6 +73,7 @@ impl fmt::Display for BackupReport {
             last_lsn,
             table_bytes,
             log_bytes,
+            gap: _,
         } = self;
         write!(
             formatter,
@@ -85,6 +92,15 @@ pub async fn run_backup(
     is_stopped: watch::Receiver<bool>,
 ) -> Result<BackupReport> {
     let writer = Arc::new(Writer::open(repository).await?);
+    let mut stop_receiver = is_stopped.clone();
+    let stall = async {
+        let timeout = options.stall_timeout.saturating_add(options.log_interval);
+        tokio::select! {
+            error = writer.progress.wait_for_stall(timeout), if options.is_continuous => error,
+            // The last audit uploads nothing.
+            _ = stop_receiver.wait_for(|&is_set| is_set) => std::future::pending().await,
+        }
+    };
     let copy = async {
         let backup = Backup {
             archive: Archive::load(writer.clone()).await?,
@@ -97,6 +113,7 @@ pub async fn run_backup(
             last_current_address: None,
             probes: JoinSet::new(),
             is_maintenance_due: false,
+            covered_time: None,
             report: BackupReport::default(),
         };
         copy_with_retries(backup, &sources).await
@@ -104,6 +121,8 @@ pub async fn run_backup(
     let result = tokio::select! {
         result = copy => result,
         error = writer.lease.renew_until_lost() => return Err(error),
+        // The repository may not respond, so the lease is left to its timeout.
+        error = stall => return Err(error),
     };
     // The next backup takes over an unreleased lease after its timeout.
     if let Err(error) = writer.lease.release().await {
@@ -175,6 +194,7 @@ async fn copy_with_retries(
             return Err(error);
         }
         let message = format!("{error:#}");
+        (backup.archive.writer.progress).record_failure(message.clone());
         let is_repeated = |(last_message, time): &(String, Instant)| {
             *last_message == message && time.elapsed() < WARNING_INTERVAL
         };
@@ -208,8 +228,14 @@ async fn copy_once(
             bail!("interrupted before the backup was verified")
         }
     };
-    let connector = backup.sources.connector.clone();
-    report_backup(connector, address.to_owned(), backup.report.last_lsn).await;
+    if let Some(covered_time) = backup.covered_time {
+        let status = backup.get_status(backup.report.last_lsn, covered_time);
+        report_backup(backup.sources.connector.clone(), address.to_owned(), status).await;
+    }
+    backup.report.gap = backup.get_gap();
+    if backup.archive.gap.is_some() {
+        backup.archive.writer.write_gap(None).await?;
+    }
     Ok(Some(backup.report))
 }
 

@@ -29,14 +29,14 @@ pub struct HistoryConflict(pub Lsn);
 
 /// Checks that the node which has sent `offered` instead of the frames after `lsn` either had the
 /// archived frame at `lsn`, or has discarded it in a promotion and kept the frames before.
-/// `stream` has the log of that checkpoint.
+/// `stream` has the log of that checkpoint. Returns the last archived frame that the node has kept.
 pub async fn check_continuity(
     writer: &Writer,
     lsn: Lsn,
     offered: &OfferedCheckpoint,
     stream: &mut CopyStream,
     is_same_database: bool,
-) -> Result<()> {
+) -> Result<Lsn> {
     let (pin, epochs) = read_epochs(offered)?;
     let (earlier, later) = epochs.split_at(epochs.partition_point(|epoch| epoch.first_lsn <= lsn));
     // The node's last frame at or below `lsn`, and its epoch.
@@ -63,7 +63,7 @@ pub async fn check_continuity(
         None => is_same_database,
     };
     ensure!(is_continuous, HistoryConflict(lsn));
-    Ok(())
+    Ok(kept_lsn)
 }
 
 /// Checks that the history of `offered` has no LSN jump above `lsn`. Only the database id tells the

@@ -25,6 +25,7 @@ mod log_upload;
 mod objects;
 mod planner;
 mod probe;
+mod progress;
 mod repair;
 mod reporting;
 mod repository;
@@ -37,7 +38,7 @@ mod writer;
 pub use backup::{BackupOptions, BackupReport, run_backup};
 pub use inventory::RestorableRange;
 pub use repair::{RepairOptions, RepairReport, repair_node};
-pub use repository::Repository;
+pub use repository::{Gap, Repository};
 pub use restore::{RestoreReport, RestoreTarget, restore_database};
 
 use std::time::{Duration, SystemTime};

@@ -3,6 +3,7 @@
 //! ```text
 //! database          the id of the database
 //! head              a frame that the backup has reached
+//! gap               a gap that no backup has ended with yet
 //! log/NAME          frames
 //! checkpoints/NAME  a manifest
 //! tables/NAME       a table file
@@ -17,6 +18,7 @@
 //! - Frames, manifests and table files are never replaced.
 
 use std::collections::{HashMap, HashSet};
+use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -40,6 +42,7 @@ use crate::planner::Planner;
 
 pub(crate) const DATABASE: &str = "database";
 pub(crate) const HEAD: &str = "head";
+pub(crate) const GAP: &str = "gap";
 pub(crate) const OFFSETS: &str = "offsets";
 
 /// The format of all small objects. Its version also covers the names and the layout of the others.
@@ -56,6 +59,26 @@ pub(crate) struct Head {
     pub position: LogPosition,
     /// Part of the format since version 2. It is written as 0 and ignored.
     pub audited_time_us: u64,
+}
+
+/// Spans the LSNs of one or more parts of the history that cannot be restored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    /// The last archived frame before the first part.
+    pub after_lsn: Lsn,
+    /// The last frame of the last part.
+    pub last_lsn: Lsn,
+}
+
+impl fmt::Display for Gap {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "the backup has a gap: it lacks log between LSN {} and LSN {}",
+            self.after_lsn,
+            self.last_lsn + 1
+        )
+    }
 }
 
 /// The objects of one kind.
@@ -116,6 +139,10 @@ impl Repository {
             audited_time_us: 0,
         };
         self.read_record(&HEAD.into(), convert).await
+    }
+
+    pub(crate) async fn read_gap(&self) -> Result<Option<Gap>> {
+        Ok(self.read_record(&GAP.into(), |gap| gap).await?.flatten())
     }
 
     pub(crate) async fn require_head(&self) -> Result<Head> {

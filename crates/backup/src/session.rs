@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use waybill_protocol::BackupStatus;
 use waybill_replication::protocol::CopyRequest;
 use waybill_replication::{CopyError, CopyEvent, CopyStream, OfferedCheckpoint};
 use waybill_wal::{LogPosition, Lsn};
@@ -18,8 +19,9 @@ use crate::continuity::{
 use crate::freshness::{Freshness, STALE_TIMEOUT};
 use crate::log_upload::LogUpload;
 use crate::probe::start_probes;
+use crate::progress::Coverage;
 use crate::reporting::{REPORT_INTERVAL, report_backup, request_checkpoint};
-use crate::{BackupOptions, BackupReport, Sources};
+use crate::{BackupOptions, BackupReport, Gap, Sources};
 
 /// The time that a node has to answer before a continuous backup also asks the others.
 const PROBE_DELAY: Duration = Duration::from_secs(2);
@@ -84,6 +86,8 @@ pub struct Backup<'a> {
     pub probes: JoinSet<usize>,
     /// Whether a stored checkpoint still lacks its audit.
     pub is_maintenance_due: bool,
+    /// The archive has all commits that were acknowledged before this time.
+    pub covered_time: Option<Instant>,
     pub report: BackupReport,
 }
 
@@ -91,9 +95,12 @@ pub struct Backup<'a> {
 struct Session {
     stream: CopyStream,
     log: LogUpload,
+    coverage: Coverage,
     checkpoint: Option<CheckpointUpload>,
     /// Where the gapless log starts, once archived frames can be restored.
     start_lsn: Option<Lsn>,
+    /// The frames that are missing before `checkpoint`.
+    gap: Option<Gap>,
     /// Whether no better node is left, so that even a stale one is copied completely.
     is_last_choice: bool,
 }
@@ -109,7 +116,7 @@ impl Backup<'_> {
         }
         let flushed = session.log.flush().await;
         self.report.log_bytes += session.log.archived_bytes;
-        self.advance_end(&session).await?;
+        self.advance_end(&mut session).await?;
         result.and(flushed)
     }
 
@@ -171,10 +178,13 @@ impl Backup<'_> {
             || self.recent_failure_count >= node_count
             || self.has_failed(address, FailureKind::Stale)
             || self.is_gap_pending();
+        let mut kept_lsn = None;
         if let Some(lost) = self.archive.lost_position {
             let (mut stream, offered) = self.open_stream(address, Some(lost), false).await?;
-            self.check_history(lost, &mut stream, offered.as_ref())
-                .await?;
+            kept_lsn = Some(
+                self.check_history(lost, &mut stream, offered.as_ref())
+                    .await?,
+            );
         }
         let end = self.archive.end;
         let includes_checkpoint = self.is_checkpoint_due()?;
@@ -193,11 +203,13 @@ impl Backup<'_> {
                 self.has_tried_other_nodes(address, FailureKind::LacksLog),
                 UnsuitableNode::LacksLog(after.lsn)
             );
-            self.check_history(after, &mut stream, offered.as_ref())
-                .await?;
-            self.archive.begin_gap().await?;
+            kept_lsn = Some(
+                self.check_history(after, &mut stream, offered.as_ref())
+                    .await?,
+            );
+            self.archive.begin_new_range().await?;
             tracing::warn!(
-                "no node's log continues after LSN {}; the backup has a gap up to a new checkpoint",
+                "no node's log continues after LSN {}; starting from a new checkpoint",
                 after.lsn
             );
             // The check may have consumed frames.
@@ -226,8 +238,15 @@ impl Backup<'_> {
         Ok(Session {
             stream,
             log: LogUpload::new(writer.clone(), start),
+            coverage: Coverage::default(),
             checkpoint,
             start_lsn,
+            gap: (kept_lsn.filter(|&lsn| start_lsn.is_none() && lsn < start.lsn)).map(
+                |after_lsn| Gap {
+                    after_lsn,
+                    last_lsn: start.lsn,
+                },
+            ),
             is_last_choice,
         })
     }
@@ -266,15 +285,16 @@ impl Backup<'_> {
         }
     }
 
-    /// Checks the history of a node that was asked for the frames after `position`.
+    /// Checks the history of a node that was asked for the frames after `position`. Returns the last
+    /// frame up to there that is in its history.
     async fn check_history(
         &mut self,
         position: LogPosition,
         stream: &mut CopyStream,
         offered: Option<&OfferedCheckpoint>,
-    ) -> Result<()> {
+    ) -> Result<Lsn> {
         let Some(offered) = offered.filter(|_| stream.get_position() != position) else {
-            return Ok(());
+            return Ok(position.lsn);
         };
         let is_same_database = self.archive.database_id.is_some();
         let check = check_continuity(
@@ -302,7 +322,12 @@ impl Backup<'_> {
                     ensure!(heartbeat.is_serving, UnsuitableNode::NotServing);
                     quorum_lsn = heartbeat.quorum_lsn;
                     first_quorum_lsn.get_or_insert(quorum_lsn);
+                    // The mark that a stale node reaches is as old as its lag.
+                    let was_stale = freshness.is_stale();
                     if freshness.record_heartbeat(&heartbeat) {
+                        if !was_stale {
+                            session.coverage.add_sample(quorum_lsn, Instant::now());
+                        }
                         self.recent_failure_count = 0;
                         self.last_failures.clear();
                         self.last_current_address = Some(address.to_owned());
@@ -349,13 +374,17 @@ impl Backup<'_> {
             let is_checkpoint_due = self.is_checkpoint_due()?;
             let is_current = has_caught_up && required_lsn.is_some_and(|lsn| lsn <= committed_lsn);
             if is_continuous
-                && is_current
-                && !freshness.is_stale()
+                && session.start_lsn.is_some()
+                && let Some(covered_time) = self.covered_time
                 && Instant::now() >= next_report_time
             {
                 next_report_time = Instant::now() + REPORT_INTERVAL;
-                let (connector, lsn) = (self.sources.connector.clone(), session.log.archived.lsn);
-                tokio::spawn(report_backup(connector, address.to_owned(), lsn));
+                let status = BackupStatus {
+                    log_interval: Some(self.options.log_interval),
+                    ..self.get_status(session.log.archived.lsn, covered_time)
+                };
+                let connector = self.sources.connector.clone();
+                tokio::spawn(report_backup(connector, address.to_owned(), status));
             }
             if is_current && (!is_continuous || checkpoint_request.try_join_next().is_some()) {
                 return Ok(());
@@ -373,11 +402,29 @@ impl Backup<'_> {
         }
     }
 
+    pub fn get_status(&self, lsn: Lsn, covered_time: Instant) -> BackupStatus {
+        BackupStatus {
+            lsn,
+            age: covered_time.elapsed(),
+            log_interval: None,
+            gap_lsn: self.get_gap().map(|gap| gap.last_lsn),
+        }
+    }
+
+    /// Returns the gap that makes this backup a failure.
+    pub fn get_gap(&self) -> Option<Gap> {
+        self.archive.gap.filter(|_| !self.options.allows_gaps)
+    }
+
     async fn finish_checkpoint(&mut self, session: &mut Session) -> Result<()> {
         let checkpoint = session.checkpoint.take().expect("it is complete");
         session.stream.release_checkpoint();
         session.log.flush().await?;
         let (offer, new_bytes) = (checkpoint.offer, checkpoint.new_bytes);
+        if let Some(gap) = session.gap.take().filter(|_| !self.options.allows_gaps) {
+            tracing::error!("{gap}");
+            self.archive.record_gap(gap).await?;
+        }
         let lsn = checkpoint.write_manifest().await?;
         session.start_lsn.get_or_insert(offer.replay_after.lsn);
         self.advance_end(session).await?;
@@ -388,7 +435,7 @@ impl Backup<'_> {
         Ok(())
     }
 
-    async fn advance_end(&mut self, session: &Session) -> Result<()> {
+    async fn advance_end(&mut self, session: &mut Session) -> Result<()> {
         let Some(start_lsn) = session.start_lsn else {
             return Ok(());
         };
@@ -396,7 +443,12 @@ impl Backup<'_> {
             start_lsn,
             position: session.log.archived,
         };
-        self.archive.advance_end(end).await
+        self.archive.advance_end(end).await?;
+        if let Some(time) = session.coverage.take_covered_time(end.position.lsn) {
+            self.covered_time = Some(time);
+            self.archive.writer.progress.record_progress();
+        }
+        Ok(())
     }
 
     /// Also returns the error of maintenance, beside which no checkpoint may be uploaded.
@@ -431,6 +483,8 @@ mod tests {
                 log_interval: Duration::MAX,
                 checkpoint_interval: Duration::MAX,
                 kept_checkpoint_count: None,
+                allows_gaps: false,
+                stall_timeout: Duration::MAX,
                 spool_directory: directory.path().to_owned(),
             },
             is_stopped: watch::channel(false).1,
@@ -440,6 +494,7 @@ mod tests {
             last_current_address: None,
             probes: JoinSet::from_iter([async { 1 }]),
             is_maintenance_due: false,
+            covered_time: None,
             report: BackupReport::default(),
         };
         let start_time = Instant::now();

@@ -24,7 +24,8 @@ use waybill_wal::DatabaseId;
 use crate::lease::Lease;
 use crate::objects::{CheckpointObject, LogObject, Object, TableObject, UploadId};
 use crate::planner::Planner;
-use crate::repository::{DATABASE, HEAD, Head, Listing, OFFSETS};
+use crate::progress::ProgressMonitor;
+use crate::repository::{DATABASE, GAP, Gap, HEAD, Head, Listing, OFFSETS};
 use crate::{Repository, ignore_corruption};
 
 const REMOVALS: &str = "removals";
@@ -50,6 +51,7 @@ struct Removals {
 pub struct Writer {
     pub repository: Repository,
     pub lease: Lease,
+    pub progress: ProgressMonitor,
     next_sequence: AtomicU64,
     removals: Mutex<Removals>,
 }
@@ -73,6 +75,7 @@ impl Writer {
         Ok(Self {
             repository: repository.clone(),
             lease,
+            progress: ProgressMonitor::new(),
             next_sequence: AtomicU64::new(0),
             removals: Mutex::new(removals),
         })
@@ -110,6 +113,11 @@ impl Writer {
         self.repository.write_record(&HEAD.into(), head).await
     }
 
+    pub async fn write_gap(&self, gap: Option<Gap>) -> Result<()> {
+        self.lease.check_held().await?;
+        self.repository.write_record(&GAP.into(), &gap).await
+    }
+
     /// Keeps `offset` for later restores. It is the object's name, so a late write cannot lower it.
     pub async fn record_lsn_offset(&self, offset: u64) -> Result<()> {
         if offset > 0 && offset > self.repository.read_lsn_offset().await? {
@@ -122,6 +130,7 @@ impl Writer {
     pub async fn write_object(&self, object: &impl Object, bytes: Vec<u8>) -> Result<()> {
         let (store, path) = (&self.repository.location.upload_store, object.get_path());
         store.put(&path, bytes.into()).await?;
+        self.progress.record_progress();
         Ok(())
     }
 
@@ -145,7 +154,11 @@ impl Writer {
         let send_parts = async {
             let parts = stream::iter((0..file.length).step_by(PART_BYTES as usize)).map(|offset| {
                 let sending = read_part(offset).map(|part| upload.put_part(part.into()));
-                async { anyhow::Ok(sending?.await?) }
+                async {
+                    sending?.await?;
+                    self.progress.record_progress();
+                    anyhow::Ok(())
+                }
             });
             let parts = parts.buffer_unordered(MAX_CONCURRENT_PART_COUNT);
             parts.try_collect::<()>().await?;

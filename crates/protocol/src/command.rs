@@ -122,9 +122,7 @@ pub enum Command<'a> {
     ListSlowRequests {
         count: usize,
     },
-    ReportBackup {
-        lsn: u64,
-    },
+    ReportBackup(crate::BackupStatus),
     DisableReplies,
     BeginMulti,
     ExecuteMulti,
@@ -265,9 +263,7 @@ impl<'a> Command<'a> {
                 };
                 Self::ListSlowRequests { count }
             }
-            CommandKind::ReportBackup => Self::ReportBackup {
-                lsn: arguments.take_number("lsn")?,
-            },
+            CommandKind::ReportBackup => Self::ReportBackup(arguments.take_backup_status()?),
             // These take effect whatever their arguments, as the client pipelines requests after them.
             CommandKind::BeginMulti => return Ok(Self::BeginMulti),
             CommandKind::SelectDatabase => {

@@ -1,6 +1,7 @@
 //! The wire protocol: RESP framing, the command grammar and the error codes. Performs no I/O.
 
 mod arguments;
+mod backup_status;
 mod command;
 mod duration;
 mod error;
@@ -15,6 +16,7 @@ mod request;
 mod schema;
 
 pub use arguments::{Arguments, OwnedArguments, parse_integer};
+pub use backup_status::BackupStatus;
 pub use command::{Command, CommandKind, Credentials, Hello};
 pub use duration::parse_duration;
 pub use error::{Error, ErrorCode, Quoted};

@@ -11,7 +11,7 @@ use tokio::signal::unix::Signal;
 use tokio::sync::{Semaphore, oneshot};
 use waybill_engine::{Database, MemoryPlan, View};
 use waybill_net::{Connector, create_timeout_error};
-use waybill_protocol::{Error, ErrorCode};
+use waybill_protocol::{BackupStatus, Error, ErrorCode};
 use waybill_replication::{Node, Unavailable};
 
 use crate::ServeOptions;
@@ -55,8 +55,8 @@ pub struct ServerContext {
     pub slow_log: SlowLog,
     pub write_stall: WriteStallMonitor,
     pub deletion_log: DeletionLog,
-    /// The LSN and the time of the last `BACKUP.REPORT`.
-    pub last_backup: Mutex<Option<(u64, Instant)>>,
+    /// The contents and the time of the last `BACKUP.REPORT`.
+    pub last_backup: Mutex<Option<(BackupStatus, Instant)>>,
     /// Limits the digests that run at once, as each reads the whole database.
     pub digest_permits: Arc<Semaphore>,
     /// Limits the threads and the memory that pages of the change feed use at once.

@@ -52,11 +52,15 @@ pub fn list_info_fields(
         ("snapshot_count", context.snapshots.get_count() as u64),
     ];
     let last_backup = *context.last_backup.lock();
-    let backup_fields = last_backup.into_iter().flat_map(|(lsn, time)| {
+    let backup_fields = last_backup.into_iter().flat_map(|(status, time)| {
+        let interval = status.log_interval.map(|interval| interval.as_secs());
         [
-            ("backup_lsn", lsn),
-            ("backup_age_s", time.elapsed().as_secs()),
+            ("backup_lsn", status.lsn),
+            ("backup_age_s", (status.age + time.elapsed()).as_secs()),
+            ("backup_gap_lsn", status.gap_lsn.unwrap_or(0)),
         ]
+        .into_iter()
+        .chain(interval.map(|seconds| ("backup_interval_s", seconds)))
     });
     let certificate_field = context.get_security().certificate_validity.map(|validity| {
         let unix_time = validity.end_time.duration_since(SystemTime::UNIX_EPOCH);

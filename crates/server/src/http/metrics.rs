@@ -46,7 +46,9 @@ const INFO_METRICS: &[(&str, &str, &str)] = &[
     ("store_compacted_bytes_total", "store_compacted_bytes", "Bytes written by compactions."),
     ("store_max_runs", "store_max_run_count", "Sorted runs of the table that has the most."),
     ("backup_lsn", "backup_lsn", "The LSN that a backup from this node has last reported."),
-    ("backup_age_seconds", "backup_age_s", "Time since that report."),
+    ("backup_age_seconds", "backup_age_s", "That backup has all commits that are older than this."),
+    ("backup_interval_seconds", "backup_interval_s", "Its --log-interval, if it is continuous."),
+    ("backup_gap_lsn", "backup_gap_lsn", "The last frame of a gap in its log, or 0."),
     ("certificate_expiry_timestamp_seconds", "certificate_expiry_time", "When the TLS certificate expires."),
     ("uptime_seconds", "uptime_s", "Time since the process started."),
 ];

@@ -238,8 +238,8 @@ impl<'a> Session<'a> {
                 let slow_log = &self.context.slow_log;
                 slow_log.write_entries(&mut self.get_writer(), count);
             }
-            Command::ReportBackup { lsn } => {
-                *self.context.last_backup.lock() = Some((lsn, Instant::now()));
+            Command::ReportBackup(status) => {
+                *self.context.last_backup.lock() = Some((status, Instant::now()));
                 self.get_writer().write_status("OK");
             }
             Command::ReadFeed(request) => self.read_feed(request).await?,

@@ -35,6 +35,12 @@ pub struct Options {
     /// Remove all but the newest COUNT checkpoints, and the log before them [default: keep everything]
     #[arg(long, value_name = "COUNT")]
     keep_checkpoints: Option<NonZeroUsize>,
+    /// Succeed also if no node still has the log since the previous backup.
+    #[arg(long)]
+    allow_gaps: bool,
+    /// Exit with status 1 once --continuous has archived nothing for this long beyond --log-interval.
+    #[arg(long, value_name = "DURATION", default_value = "15m", value_parser = parse_interval)]
+    stall_timeout: Duration,
     /// Where table files are verified before their upload [default: the temporary directory]
     #[arg(long = "spool-dir", value_name = "DIR")]
     spool_directory: Option<PathBuf>,
@@ -58,6 +64,8 @@ pub async fn run(options: Options) -> Result<ExitCode> {
         log_interval: options.log_interval,
         checkpoint_interval: options.checkpoint_interval,
         kept_checkpoint_count: options.keep_checkpoints,
+        allows_gaps: options.allow_gaps,
+        stall_timeout: options.stall_timeout,
         spool_directory: options.spool_directory.unwrap_or_else(std::env::temp_dir),
     };
     let (stop_sender, is_stopped) = watch::channel(false);
@@ -73,6 +81,12 @@ pub async fn run(options: Options) -> Result<ExitCode> {
         () = handle_signals => bail!("interrupted before the backup was verified"),
     };
     writeln!(io::stdout(), "{report}")?;
+    if let Some(gap) = report.gap {
+        bail!(
+            "{gap}; the states before and after it can be restored; raise --log-retention-time on \
+             the nodes, or pass --allow-gaps"
+        );
+    }
     Ok(ExitCode::SUCCESS)
 }
 

@@ -1,6 +1,7 @@
 //! `waybill backup` and `waybill restore`.
 
 mod clock_steps;
+mod failures;
 mod outside_changes;
 mod overlaps;
 mod promotions;
@@ -315,10 +316,11 @@ fn gap_in_log_is_reported_and_both_sides_restore() {
     repository.back_up(&primary, "");
     let lost_lsn = connection.put_rows("lost/", 1);
     connection.truncate_log_past(lost_lsn + 1);
-    assert_contains(
-        &repository.back_up(&primary, "").stderr,
-        "the backup has a gap",
-    );
+    let output = repository.run_backup(&primary, "").expect_status(1);
+    assert_contains(&output.stderr, "error: the backup has a gap");
+    assert!(connection.get_info_number("backup_gap_lsn") > lost_lsn);
+    repository.back_up(&primary, "");
+    assert_eq!(connection.get_info_number("backup_gap_lsn"), 0);
     assert_eq!(repository.list_ranges().len(), 2);
     repository.assert_restores(&before);
     repository.assert_restores(&record_state(&primary));
