@@ -17,10 +17,12 @@ worker, whose delayed attempt then committed. An import that is committed again 
 `refusal_says_nothing_about_an_id_of_the_caller`, `rejection_is_resolved_only_if_another_call_may_be_in_transit`, and in
 both clients `import_commits_again_under_the_id_of_its_unknown_outcome`.
 
-**Limit.** Take an id that the application chose, whose first request, from another process, is still in transit when
+**The rest.** Take an id that the application chose, whose first request, from another process, is still in transit when
 this client gets a conflict. That history looks like a first call to both the client and the primary. Resolving after
-every conflict would cover it, but would break each retry loop that keeps its id, because a rejected id is promised to
-stay usable. No attempt has committed at the time of such a conflict, and the manual says to call `resolve_commit`.
+every conflict would cover it, but would break each retry loop that keeps its id. The primary now [logs the conflict](final-conflicts.md) instead.
+
+An id that had committed with other operations got `ERR`, which means "not applied", although a retry that was rebuilt from a new read had in effect succeeded.
+An evaluation by a model found that. It now gets `COMMITTED lsn=n`.
 
 **Cost.** A first call with a caller's id also reports an unknown outcome during an outage. An id from
 `create_commit_id` cannot be used again after a rejection, which takes one more commit.

@@ -1,6 +1,6 @@
 # A caller's own commit id applies twice after its retention
 
-**Found by** a review (by a model) of the limits in the documents. It is open.
+**Found by** a review (by a model) of the limits in the documents. It is a documented limit.
 
 **Symptom.** `COMMIT id ...` without `AFTER`, resent after `--commit-id-retention`, applies again. With `AFTER`, or with an id that a client has generated, it gets `EXPIRED`.
 
@@ -23,4 +23,7 @@ An index with one read per lookup would still grow by 112 GB a day, and fill any
 
 Requiring `AFTER` would close the limit, and break every program that follows the documents.
 
-**Test.** `commit_ids::resend_without_after_applies_once_beyond_retention` in `crates/engine/tests` is expected to fail.
+A second reading confirmed the argument: it assumes only that ids are arbitrary, and that a new id must never be refused. An application that needs permanent deduplication
+pays for that state itself, with an `INSERT` of a receipt row in the same commit.
+
+**Test.** `resend_without_after_counts_as_new_beyond_retention_unless_it_inserts_a_receipt` in `crates/engine/tests`.

@@ -425,7 +425,6 @@ def test_abandoned_drop_does_not_undo_a_create(proxy, client, shipments, is_drop
     assert deliver_request().startswith(b"-CONFLICT")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rejected id stays usable")
 def test_conflict_stops_the_delayed_attempt_of_another_client(proxy, client, shipments):
     update = Transaction().update(shipments, "a", status="sorted")
     deliver_request = delay_first_request(proxy, b"COMMIT")
@@ -434,4 +433,8 @@ def test_conflict_stops_the_delayed_attempt_of_another_client(proxy, client, shi
     with pytest.raises(ConflictError):
         client.commit(update, shipments.name)
     client.commit(Transaction().put(shipments, "a", Shipment()))
-    assert deliver_request().startswith(b"-")
+    assert deliver_request().startswith(b"-CONFLICT operation=0 ")
+    lsn = client.commit(Transaction().update(shipments, "a", status="loaded"), shipments.name)
+    with pytest.raises(ServerError, match=r"^COMMITTED") as raised:
+        client.commit(update, shipments.name)
+    assert raised.value.commit_lsn == lsn

@@ -109,6 +109,9 @@ impl Client {
     /// with [`Error::OutcomeUnknown`] if the id is from [`Self::create_commit_id`], or if this client
     /// has not learned its outcome. Any other id counts as new.
     ///
+    /// After a conflict, the same operations need a new id. If the id has committed with other
+    /// operations, the error has the code [`ErrorCode::Committed`].
+    ///
     /// If the commit is rejected while an earlier attempt may be in transit, the id is resolved with
     /// [`Self::resolve_commit`], and a new attempt needs a new id. Every failure other than a
     /// rejection by the primary is [`Error::OutcomeUnknown`].
@@ -225,13 +228,7 @@ impl Client {
                 .await
                 .map_err(|error| report_unfenced_change(&error))?;
         }
-        self.observe_lsn_reply(match outcome.result {
-            // The primary has not been upgraded.
-            Err(Error::Server(error)) if error.message.starts_with("ERR unknown command") => {
-                self.execute_on_primary(change).await?
-            }
-            result => result?,
-        })
+        self.observe_lsn_reply(outcome.result?)
     }
 
     async fn commit_after(
@@ -250,6 +247,11 @@ impl Client {
             Ok(reply) => return self.observe_commit(reply),
             Err(error) => match error.get_code() {
                 Some(ErrorCode::Conflict | ErrorCode::Invalid) => error,
+                // No attempt with these operations can commit under this id.
+                Some(ErrorCode::Committed) => {
+                    self.get_unsettled_ids().0.lock().remove(commit_id);
+                    return Err(error);
+                }
                 Some(ErrorCode::Expired) => return Err(report_unknown(error)),
                 _ if outcome.is_ambiguous || is_from_caller => return Err(report_unknown(error)),
                 _ => return Err(error),
@@ -268,7 +270,7 @@ impl Client {
         // The id has committed. Only a resend shows whether it did so with these operations.
         match Box::pin(self.execute_on_primary(&command)).await {
             Ok(reply) => self.observe_lsn_reply(reply),
-            Err(error) if error.get_code() == Some(ErrorCode::Invalid) => Err(error),
+            Err(error) if error.get_code() == Some(ErrorCode::Committed) => Err(error),
             Err(error) => Err(report_unknown(error)),
         }
     }

@@ -128,6 +128,12 @@ impl ServerError {
         self.get_field("operation=")?.parse().ok()
     }
 
+    /// Returns the LSN at which the id of a `COMMITTED` reply has committed with other operations.
+    pub fn get_commit_lsn(&self) -> Option<Lsn> {
+        let lsn = self.get_field("lsn=")?.parse().ok();
+        lsn.filter(|_| self.code == ErrorCode::Committed)
+    }
+
     /// Returns the address that a `READONLY` reply names.
     pub fn get_primary_address(&self) -> Option<&str> {
         self.get_field("primary=")
@@ -179,6 +185,9 @@ mod tests {
         assert_eq!(conflict.code, ErrorCode::Conflict);
         assert_eq!(conflict.get_operation_index(), Some(2));
         assert_eq!(conflict.get_primary_address(), None);
+
+        let reused = ServerError::parse(b"COMMITTED lsn=7: id \"a\" has committed");
+        assert_eq!(reused.get_commit_lsn(), Some(7));
 
         let redirect = ServerError::parse(b"READONLY this node is a follower primary=[::1]:7400");
         assert_eq!(redirect.get_primary_address(), Some("[::1]:7400"));

@@ -142,7 +142,7 @@ impl Import {
     }
 
     /// As [`Self::commit`], under the caller's id and in one transaction with `operations`, which
-    /// see the imported rows. After a conflict the import remains open.
+    /// see the imported rows. After a conflict the import remains open, for a commit under a new id.
     pub async fn commit_with(
         &mut self,
         commit_id: impl AsRef<[u8]>,

@@ -16,7 +16,7 @@ use waybill_wal::{CursorError, Frame, Lsn};
 
 use crate::format::Decoder;
 use crate::format::operand::Operand;
-use crate::format::payload::{CommitHeader, FENCED_FINGERPRINT, Payload};
+use crate::format::payload::{CommitHeader, Payload};
 use crate::format::reader::RecordReader;
 use crate::format::record::Record;
 use crate::format::row::is_valid_row;
@@ -189,8 +189,7 @@ impl<'a> PageReader<'a> {
         records: &[u8],
         resume_at: Option<(Lsn, usize)>,
     ) -> Progress {
-        // `COMMIT.RESOLVE` logs a commit frame for an id that has not committed.
-        if (header.id).is_some_and(|(_, fingerprint)| *fingerprint == FENCED_FINGERPRINT) {
+        if header.is_rejection() {
             return Ok(Continue(()));
         }
         let first_lsn = header.get_first_lsn(commit_lsn);

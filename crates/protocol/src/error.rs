@@ -35,6 +35,8 @@ pub enum ErrorCode {
     NoPermission,
     /// `EXEC` has executed nothing, as `MULTI` is not supported.
     ExecAbort,
+    /// The commit id has committed, but with other operations.
+    Committed,
 }
 
 impl ErrorCode {
@@ -72,6 +74,7 @@ impl ErrorCode {
             Self::WrongPassword => "WRONGPASS",
             Self::NoPermission => "NOPERM",
             Self::ExecAbort => "EXECABORT",
+            Self::Committed => "COMMITTED",
         }
     }
 }
@@ -100,6 +103,12 @@ impl Error {
     #[cold]
     pub fn invalid(message: impl fmt::Display) -> Self {
         Self::new(ErrorCode::Invalid, message)
+    }
+
+    /// Returns the index that [`Self::at_operation`] or [`Self::at_row`] has added.
+    pub fn get_operation_index(&self) -> Option<usize> {
+        let mut words = self.message.strip_prefix("operation=")?.split([' ', ':']);
+        words.next()?.parse().ok()
     }
 
     /// Prefixes the message with the index of the operation that failed.

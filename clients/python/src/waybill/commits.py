@@ -168,12 +168,9 @@ class Committer:
                 cause = self._router.execute_all_on_primary([fence])[0].reply
             if isinstance(cause, WaybillError):
                 raise _create_unfenced_error(cause) from cause
-        if not isinstance(reply, WaybillError):
-            return reply
-        if not str(reply).startswith("ERR unknown command"):
+        if isinstance(reply, WaybillError):
             raise reply
-        # The primary has not been upgraded.
-        return int(self._router.execute_on_primary(encode_command(change)))
+        return reply
 
     def resolve_commit(self, commit_id: bytes) -> int | None:
         identity = self._unsettled_ids.get(commit_id)
@@ -217,6 +214,8 @@ class Committer:
         for identity, outcome in failures:
             error = outcome.reply
             outcome.is_ambiguous |= identity.is_repeated
+            if _has_code(error, "COMMITTED"):
+                continue
             if _has_code(error, "CONFLICT") or _has_code(error, "ERR"):
                 if outcome.is_ambiguous:
                     rejections.append((identity, outcome))
@@ -241,5 +240,5 @@ class Committer:
         resends = self._router.execute_all_on_primary([item.request for _, item in committed])
         for (identity, outcome), resend in zip(committed, resends, strict=True):
             outcome.reply = resend.reply
-            if isinstance(resend.reply, WaybillError) and not _has_code(resend.reply, "ERR"):
+            if isinstance(resend.reply, WaybillError) and not _has_code(resend.reply, "COMMITTED"):
                 outcome.reply = _create_unknown_error(identity.commit_id, resend.reply)

@@ -28,6 +28,12 @@ class ServerError(WaybillError):
         return int(match[1]) if match else None
 
     @property
+    def commit_lsn(self) -> int | None:
+        """The LSN at which the id of a `COMMITTED` reply has committed with other operations."""
+        match = re.match(r"COMMITTED lsn=(\d+)", str(self))
+        return int(match[1]) if match else None
+
+    @property
     def primary_address(self) -> str | None:
         """The address that a `READONLY` reply names."""
         match = re.match(r"READONLY .*primary=(\S+)$", str(self))

@@ -1,5 +1,5 @@
 //! Accounts for the commits whose LSN no client learns: `COMMIT.RESOLVE` logs that an id cannot
-//! commit, and DDL whose reply was lost logs a definition.
+//! commit, a commit with an id logs its conflict, and DDL whose reply was lost logs a definition.
 //!
 //! A read may report such an LSN. Each hidden commit explains only one, because a request without
 //! a reply can take effect at any later LSN and would otherwise explain all of them.
@@ -11,7 +11,7 @@ use std::ops::RangeInclusive;
 use super::Entry;
 use super::command::Command;
 use super::order::Timeline;
-use super::outcomes::Outcomes;
+use super::outcomes::{ANONYMOUS_ID, Outcomes, is_conflict};
 use crate::resp::is_null;
 
 pub struct HiddenCommits {
@@ -25,37 +25,50 @@ pub struct HiddenCommits {
 impl HiddenCommits {
     pub fn new(entries: &[Entry], outcomes: &Outcomes, timeline: &Timeline) -> Self {
         let mut future_windows = Vec::new();
-        let mut fence_windows: HashMap<&[u8], RangeInclusive<u64>> = HashMap::new();
+        // By id and, for a conflict, request.
+        let mut rejection_windows = HashMap::new();
         for Entry { exchange, command } in entries {
-            if !exchange.is_indeterminate() && !is_null(&exchange.reply) {
+            if !exchange.is_indeterminate() && !is_null(&exchange.reply) && !is_conflict(exchange) {
                 continue;
             }
             let window = timeline.get_write_window(exchange);
-            match *command {
-                Command::DefineColumns { .. } => future_windows.push(window),
-                // An id is fenced once: not before its first attempt, and by its first null reply.
-                Command::Resolve { id } => {
-                    let fence = fence_windows
-                        .entry(id)
-                        .or_insert(*window.start()..=u64::MAX);
-                    let end = match is_null(&exchange.reply) {
-                        true => *window.end(),
-                        false => u64::MAX,
-                    };
-                    *fence = *fence.start().min(window.start())..=end.min(*fence.end());
+            let key = match *command {
+                Command::DefineColumns { .. } => {
+                    future_windows.push(window);
+                    continue;
                 }
-                _ => {}
-            }
+                Command::Resolve { id } => (id, None),
+                Command::Commit { id, .. } if id != ANONYMOUS_ID => {
+                    (id, Some(&exchange.request[..]))
+                }
+                _ => continue,
+            };
+            // It is logged once: not before its first attempt, and by its first definite reply.
+            let logged = rejection_windows
+                .entry(key)
+                .or_insert(*window.start()..=u64::MAX);
+            let end = match exchange.is_indeterminate() {
+                true => u64::MAX,
+                false => *window.end(),
+            };
+            *logged = *logged.start().min(window.start())..=end.min(*logged.end());
         }
         for commit in &outcomes.commits {
             if let Command::Commit { id, .. }
             | Command::DropTable { id, .. }
             | Command::ExpireRows { id, .. } = commit.entry.command
             {
-                fence_windows.remove(id);
+                rejection_windows.remove(&(id, None));
+                rejection_windows.remove(&(id, Some(&commit.entry.exchange.request[..])));
             }
         }
-        future_windows.extend(fence_windows.into_values());
+        future_windows.extend(rejection_windows.iter().map(|(&(id, _), window)| {
+            // No conflict follows the fence of its id.
+            let fence_end = rejection_windows
+                .get(&(id, None))
+                .map_or(u64::MAX, |fence| *fence.end());
+            *window.start()..=fence_end.min(*window.end())
+        }));
         future_windows.sort_unstable_by_key(|window| Reverse(*window.start()));
         Self {
             future_windows,

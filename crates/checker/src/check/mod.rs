@@ -37,6 +37,7 @@ pub enum Promise {
     /// No LSN is given to two commits, as happens after a commit is lost.
     Durability,
     /// All replies about one commit id agree.
+    /// After a `CONFLICT`, it does not commit with the same operations.
     ExactlyOnce,
     /// A commit has a higher LSN than any that any node reported before it was sent.
     RealTimeOrder,
@@ -157,7 +158,9 @@ fn check_reply_forms(entries: &[Entry], report: &mut Report) {
                 command,
                 Command::Read { .. } | Command::OpenSnapshot { .. } | Command::ListTables
             ),
-            (Some(b"CONFLICT"), command) => matches!(command, Command::Commit { .. }),
+            (Some(b"CONFLICT" | b"COMMITTED"), command) => {
+                matches!(command, Command::Commit { .. })
+            }
             // The load never sends these in a form that could be invalid.
             (
                 Some(_),

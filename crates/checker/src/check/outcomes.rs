@@ -11,7 +11,7 @@ use crate::history::Exchange;
 use crate::resp::{Value, is_null};
 
 /// The commit id that asks for no deduplication.
-const ANONYMOUS_ID: &[u8] = b"-";
+pub const ANONYMOUS_ID: &[u8] = b"-";
 
 /// A command with an id that took effect.
 pub struct Commit<'a> {
@@ -27,6 +27,8 @@ pub struct RejectedAttempt<'a> {
     pub entry: &'a Entry<'a>,
     /// The LSN at which another attempt committed. From there on, deduplication must answer.
     pub commit_lsn: Option<u64>,
+    /// The attempts that can have been executed. A `CONFLICT` also repeats that of another attempt.
+    pub executions: Vec<&'a Exchange>,
 }
 
 #[derive(Default)]
@@ -137,10 +139,31 @@ impl<'a> Outcomes<'a> {
 
         for entry in attempts().filter(|entry| is_rejected(entry.exchange)) {
             let is_id_reused = commit_lsn.is_some() && Some(&entry.exchange.request) != request;
-            let is_id_error =
-                (is_fenced || is_id_reused) && entry.exchange.get_error_code() == Some(b"ERR");
-            if !is_id_error {
-                self.rejections.push(RejectedAttempt { entry, commit_lsn });
+            let mut executions = vec![entry.exchange];
+            if is_conflict(entry.exchange) {
+                if commit_lsn.is_some() && !is_id_reused {
+                    add_violation(
+                        Promise::ExactlyOnce,
+                        "an id committed with operations that conflicted",
+                    );
+                }
+                executions.extend(attempts().map(|other| other.exchange).filter(|other| {
+                    other.request == entry.exchange.request
+                        && (is_conflict(other) || other.is_indeterminate())
+                }));
+            }
+            match entry.exchange.get_error_code() {
+                Some(b"COMMITTED") if is_id_reused => {}
+                Some(b"COMMITTED") => add_violation(
+                    Promise::ExactlyOnce,
+                    "COMMITTED for an id that has no commit with other operations",
+                ),
+                Some(b"ERR") if is_fenced => {}
+                _ => self.rejections.push(RejectedAttempt {
+                    entry,
+                    commit_lsn,
+                    executions,
+                }),
             }
         }
         report.statistics.indeterminate_count += u64::from(indeterminate.is_some());
@@ -168,6 +191,7 @@ impl<'a> Outcomes<'a> {
                 self.rejections.push(RejectedAttempt {
                     entry,
                     commit_lsn: None,
+                    executions: vec![entry.exchange],
                 });
             } else if entry.exchange.is_indeterminate() {
                 let marker = get_marker(entry)?;
@@ -225,5 +249,12 @@ fn get_marker<'a>(entry: &Entry<'a>) -> Result<Option<(&'a [u8], &'a [u8])>> {
 }
 
 fn is_rejected(exchange: &Exchange) -> bool {
-    matches!(exchange.get_error_code(), Some(b"CONFLICT" | b"ERR"))
+    matches!(
+        exchange.get_error_code(),
+        Some(b"CONFLICT" | b"ERR" | b"COMMITTED")
+    )
+}
+
+pub fn is_conflict(exchange: &Exchange) -> bool {
+    exchange.get_error_code() == Some(b"CONFLICT")
 }

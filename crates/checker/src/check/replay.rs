@@ -103,8 +103,16 @@ fn list_steps<'a>(
         .iter()
         .map(|commit| (commit.lsn, Step::Write, commit.entry))
         .collect();
-    for &RejectedAttempt { entry, commit_lsn } in &outcomes.rejections {
+    for &RejectedAttempt {
+        entry,
+        commit_lsn,
+        ref executions,
+    } in &outcomes.rejections
+    {
         let (first_lsn, last_lsn) = timeline.get_write_window(entry.exchange).into_inner();
+        let first_lsn = (executions.iter())
+            .map(|exchange| *timeline.get_write_window(exchange).start())
+            .fold(first_lsn, u64::min);
         let last_lsn = last_lsn.min(commit_lsn.map_or(u64::MAX, |lsn| lsn.saturating_sub(1)));
         steps.push((first_lsn, Step::OpenWindow { last_lsn }, entry));
     }

@@ -122,16 +122,18 @@ fn detects_disagreement_about_a_commit_id() {
          0.1 COMMIT a INSERT t x 1 n 1 -> 2
          0.2 COMMIT a INSERT t x 1 n 1 -> 02
          COMMIT.RESOLVE a -> 002
-         COMMIT a DELETE t x -> -ERR reused
+         COMMIT a DELETE t x -> -COMMITTED reused
          COMMIT b DELETE t x -> -UNKNOWN
          COMMIT.RESOLVE b -> nil
          COMMIT b DELETE t x -> -ERR fenced
          READ GET t x -> [3 [[x 2 [n '1]]]]",
         &[
             ("-> 02", "-> 3", ExactlyOnce),
-            ("-> 02", "-> -CONFLICT operation=0", JustifiedError),
+            ("-> 02", "-> -CONFLICT operation=0", ExactlyOnce),
             ("-> 002", "-> nil", ExactlyOnce),
-            ("-ERR reused", "2", ExactlyOnce),
+            ("-COMMITTED reused", "2", ExactlyOnce),
+            ("-COMMITTED reused", "-ERR reused", JustifiedError),
+            ("-> 02", "-> -COMMITTED reused", ExactlyOnce),
             ("-ERR fenced", "3", ExactlyOnce),
             ("b -> nil", "b -> ?", Resolution),
             ("[x 2 [n '1]]", "nil", ReadState),
@@ -284,6 +286,29 @@ fn detects_ignored_conditions_and_unjustified_errors() {
             ("& 0.2", "0.2", JustifiedError),
             ("& 0.2", "& 0.1", JustifiedError),
             ("GT 9", "GE 9", ReadState),
+        ],
+    );
+}
+
+#[test]
+fn conflict_is_final_and_explains_one_unknown_lsn() {
+    assert_detects(
+        "COMMIT a UPDATE t x 1 n 1 -> -CONFLICT operation=0
+         READ GET t x -> [2 [nil]]
+         COMMIT b PUT t x 1 n 2 -> 4
+         COMMIT a UPDATE t x 1 n 1 -> -CONFLICT operation=00
+         COMMIT c UPDATE t y 1 n 1 -> ?
+         0.1 COMMIT d PUT t y 1 n 2 -> 6
+         0.1 COMMIT c UPDATE t y 1 n 1 -> -CONFLICT operation=0
+         0.1 COMMIT.RESOLVE c -> nil",
+        &[
+            ("-CONFLICT operation=00", "5", ExactlyOnce),
+            (
+                "[2 [nil]]",
+                "[2 [nil]]\n READ GET t x -> [3 [nil]]",
+                ReportedLsn,
+            ),
+            ("1 -> ?", "1 -> -LOADING", JustifiedError),
         ],
     );
 }

@@ -18,10 +18,10 @@ async fn commit_is_resent_with_the_same_id() {
 
 #[tokio::test]
 async fn schema_change_is_fenced_only_after_a_lost_attempt() {
-    let script = [DISCONNECT, ":7", "$-1", ":8", "-ERR unknown command", ":9"];
+    let script = [DISCONNECT, ":7", "$-1", ":8"];
     let primary = MockNode::start("primary", &script).await;
     let client = Client::connect([&primary.address]).await.unwrap();
-    for expected in 7..=9 {
+    for expected in 7..=8 {
         assert_eq!(client.create_table("t", &[], None).await.unwrap(), expected);
     }
     let requests = primary.get_requests();
@@ -30,7 +30,7 @@ async fn schema_change_is_fenced_only_after_a_lost_attempt() {
         requests[0],
         format!("TABLE.GUARD {guard_id} TABLE.CREATE t")
     );
-    assert_eq!(requests[5], "TABLE.CREATE t");
+    assert_eq!(requests.len(), 4);
 }
 
 #[tokio::test]
@@ -68,7 +68,7 @@ async fn rejection_after_a_lost_attempt_is_resolved() {
     let cases: [(&[&str], _); 3] = [
         (&["$-1"], Err(Some(ErrorCode::Conflict))),
         (&[":7", ":7"], Ok(7)),
-        (&[":7", "-ERR id reused"], Err(Some(ErrorCode::Invalid))),
+        (&[":7", "-COMMITTED lsn=7"], Err(Some(ErrorCode::Committed))),
     ];
     for (last_replies, expected) in cases {
         let script = [&[DISCONNECT, "-CONFLICT operation=0"], last_replies].concat();
@@ -78,6 +78,14 @@ async fn rejection_after_a_lost_attempt_is_resolved() {
         assert_eq!(result.map_err(|error| error.get_code()), expected);
         assert_eq!(primary.get_requests()[2], "COMMIT.RESOLVE a AFTER 3");
     }
+}
+
+#[tokio::test]
+async fn id_that_has_committed_with_other_operations_is_a_definite_error() {
+    let primary = MockNode::start("primary", &[DISCONNECT, "-COMMITTED lsn=7"]).await;
+    let client = Client::connect([&primary.address]).await.unwrap();
+    let result = client.commit_with_id("a", &build_transaction()).await;
+    assert!(matches!(result, Err(Error::Server(error)) if error.get_commit_lsn() == Some(7)));
 }
 
 #[tokio::test]

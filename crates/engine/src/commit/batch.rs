@@ -18,7 +18,7 @@ use super::recent_writes::RowImage;
 use super::speculation::{Reuse, RowEffect};
 use super::{ClientId, Span};
 use crate::catalog::Catalog;
-use crate::commit_ids::{ID_TABLE, IdKey, get_id_key};
+use crate::commit_ids::{ID_TABLE, IdKey, get_conflict_key, get_id_key};
 use crate::disk_space::ReserveAccess;
 use crate::format::payload::FENCED_FINGERPRINT;
 
@@ -72,6 +72,8 @@ pub(super) struct CommitId {
     pub after_lsn: Lsn,
     /// The id's last commit as a row: its key, its LSN as the version, and its fingerprint.
     pub row: RowSlot,
+    /// The prefetched LSN and operation index of the id's conflict with `fingerprint`.
+    pub conflict: Option<(Lsn, u64)>,
 }
 
 impl CommitId {
@@ -79,6 +81,10 @@ impl CommitId {
     pub fn get_key<'a>(&self, arena: &'a [u8]) -> &'a IdKey {
         let key = self.row.key.get_bytes(arena).as_array();
         key.expect("the key of the row is that of the id")
+    }
+
+    pub fn get_conflict_key(&self, arena: &[u8]) -> IdKey {
+        get_conflict_key(self.get_key(arena), &self.fingerprint)
     }
 }
 
@@ -126,11 +132,20 @@ pub(super) struct RowSlot {
 
 impl RowSlot {
     fn new(arena: &mut Vec<u8>, table: TableId, key: &[u8], demand: RowDemand) -> Self {
-        let hash = xxh3_64_with_seed(key, table.into()) as u32;
+        Self::with_key_span(Span::append(arena, key), table, key, demand)
+    }
+
+    /// Returns the slot of a conflict, whose arena is `key` itself.
+    pub fn for_conflict(key: &IdKey) -> Self {
+        Self::with_key_span(Span::new(0, key.len()), ID_TABLE, key, RowDemand::Value)
+    }
+
+    #[inline]
+    fn with_key_span(span: Span, table: TableId, key: &[u8], demand: RowDemand) -> Self {
         Self {
             table,
-            key: Span::append(arena, key),
-            hash,
+            key: span,
+            hash: xxh3_64_with_seed(key, table.into()) as u32,
             demand,
             prefetched: None,
             effect: None,
@@ -172,14 +187,18 @@ impl CommitBatch {
         self.commits.len()
     }
 
-    /// Returns the rows and the ids of the commits from `first_index` on.
-    pub(super) fn iter_slots_from(&self, first_index: usize) -> impl Iterator<Item = &RowSlot> {
+    /// Returns the hashes of the rows, ids and conflicts of the commits from `first_index` on.
+    pub(super) fn iter_hashes_from(&self, first_index: usize) -> impl Iterator<Item = u32> {
         self.commits[first_index..].iter().flat_map(|commit| {
             let rows = match &commit.body {
                 Ok(CommitBody::Transaction(transaction)) => &self.rows[transaction.rows.clone()],
                 _ => &[],
             };
-            rows.iter().chain(commit.id.as_ref().map(|id| &id.row))
+            let id_hashes = commit.id.iter().flat_map(|id| {
+                let conflict = RowSlot::for_conflict(&id.get_conflict_key(&self.arena));
+                [id.row.hash, conflict.hash]
+            });
+            rows.iter().map(|row| row.hash).chain(id_hashes)
         })
     }
 
@@ -349,6 +368,7 @@ impl CommitBatch {
             },
             after_lsn: Lsn::MAX,
             row: RowSlot::new(&mut self.arena, ID_TABLE, &get_id_key(id), RowDemand::Value),
+            conflict: None,
         });
         self.commits.push(Commit { id, body });
     }

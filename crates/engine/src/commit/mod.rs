@@ -10,6 +10,7 @@ mod batch;
 mod budget;
 mod columns;
 mod completion;
+mod conflicts;
 mod executor;
 mod imports;
 mod prefetch;

@@ -131,6 +131,9 @@ impl CommitBatch {
         let commits = self.commits[commit_indexes.clone()].iter();
         for id in commits.filter_map(|commit| commit.id.as_ref()) {
             ids.prefetch_id(id.get_key(&self.arena));
+            if ids.has_conflicts {
+                ids.prefetch_id(&id.get_conflict_key(&self.arena));
+            }
         }
         issue_deferred_prefetches();
         self.load_rows(commit_indexes.clone(), view, io_mode, reserve)?;
@@ -147,8 +150,15 @@ impl CommitBatch {
         let mut result = Ok(());
         for commit in &mut self.commits[commit_indexes] {
             let Some(id) = &mut commit.id else { continue };
-            match ids.find_id(id.get_key(&self.arena), io_mode) {
-                Ok(record) => {
+            let record = ids.find_id(id.get_key(&self.arena), io_mode);
+            let conflict = match ids.has_conflicts {
+                true => ids.find_id(&id.get_conflict_key(&self.arena), io_mode),
+                false => Ok(None),
+            };
+            match record.and_then(|record| Ok((record, conflict?))) {
+                Ok((record, conflict)) => {
+                    id.conflict =
+                        conflict.map(|record| (record.lsn, u64::from_le_bytes(record.fingerprint)));
                     id.row.prefetched = record.map(|record| {
                         (
                             record.lsn,

@@ -218,9 +218,9 @@ impl RecentWrites {
         prefetch_lsn >= self.floor_lsn
     }
 
-    /// Retains the writes of `slots` until [`Self::end_turn`]. It must precede their load.
-    pub fn begin_turn<'a>(&mut self, slots: impl Iterator<Item = &'a RowSlot>) {
-        let mut row_hashes = Vec::from_iter(slots.map(|slot| slot.hash));
+    /// Retains the writes of the slots with `hashes` until [`Self::end_turn`]. It must precede their load.
+    pub fn begin_turn(&mut self, hashes: impl Iterator<Item = u32>) {
+        let mut row_hashes = Vec::from_iter(hashes);
         row_hashes.sort_unstable();
         self.turn = Some(TurnWrites {
             floor_lsn: self.floor_lsn,

@@ -11,6 +11,7 @@ use waybill_wal::{BatchBuilder, FrameBatch, Log, LogPosition, Lsn};
 use super::backlog::{Backlog, LoadRequest, TURN_BYTES};
 use super::batch::{Commit, CommitBatch, CommitBody, CommitId, Transaction};
 use super::completion::Outcomes;
+use super::conflicts::Conflicts;
 use super::executor::{ExecutionContext, Executor, LaterWrites, MAX_WORK_BYTES};
 use super::imports::OpenImports;
 use super::recent_writes::{PrefetchPins, RecentWrites};
@@ -76,6 +77,7 @@ pub struct Sequencer {
     catalog: Arc<Catalog>,
     schema_versions: SchemaVersions,
     recent_writes: RecentWrites,
+    conflicts: Conflicts,
     executor: Executor,
     imports: OpenImports,
     /// Import commits that wait until their import is staged.
@@ -108,6 +110,7 @@ impl Sequencer {
                 state.commit_lsn,
                 options.get_memory_plan().get_recent_writes_bytes(),
             ),
+            conflicts: Conflicts::default(),
             executor: Executor::default(),
             imports: OpenImports::default(),
             deferred: Vec::new(),
@@ -144,7 +147,7 @@ impl Sequencer {
         let request = self.backlog.begin_turn(applied_lsn)?;
         if let WriteRequest::Commits(batch) = &request.submission.request {
             let first_index = request.submission.outcomes.len();
-            (self.recent_writes).begin_turn(batch.iter_slots_from(first_index));
+            (self.recent_writes).begin_turn(batch.iter_hashes_from(first_index));
         }
         Some(request)
     }
@@ -427,6 +430,17 @@ impl Sequencer {
             return Err(Error::new(ErrorCode::Expired, message));
         }
         let body = commit.body.as_ref().map_err(Error::clone)?;
+        if let (Some(id), CommitBody::Transaction(transaction)) = (&commit.id, body)
+            && let Some(conflict) = (self.conflicts).find_conflict(
+                id,
+                &batch.arena,
+                prefetch_lsn,
+                &self.recent_writes,
+            )?
+            && conflict.lsn >= input.commit_id_expiry_lsn
+        {
+            return Err(conflict.create_error(id, batch, transaction, &self.catalog));
+        }
         if input.disk_refusal.is_some() && !batch.is_allowed_on_low_disk(body, input.reserve_access)
         {
             input.check_disk_space()?;
@@ -450,7 +464,21 @@ impl Sequencer {
         };
         let lsn = match body {
             CommitBody::Transaction(transaction) => {
-                self.commit_transaction(input, batch, prefetch_lsn, transaction, header)?
+                let result =
+                    self.commit_transaction(input, batch, prefetch_lsn, transaction, header);
+                if let (Err(error), Some(id)) = (&result, logged_id)
+                    && error.code == ErrorCode::Conflict
+                {
+                    let (builder, recent_writes) = (&mut self.builder, &mut self.recent_writes);
+                    (self.conflicts).log_conflict(
+                        error,
+                        (id, &batch.arena),
+                        header,
+                        builder,
+                        recent_writes,
+                    );
+                }
+                result?
             }
             CommitBody::Resolve => append_commit(&mut self.builder, header, &[]).1,
             CommitBody::CreateTable(definition) => {
@@ -622,8 +650,9 @@ fn answer_repeated_id(
             "id {text} cannot commit: COMMIT.RESOLVE has reported it as absent"
         ))),
         (false, _) if is_resolve || fingerprint == id.fingerprint => Ok(Outcome::Committed(lsn)),
-        (false, _) => Err(Error::invalid(format_args!(
-            "id {text} has committed at LSN {lsn} with other operations"
-        ))),
+        (false, _) => Err(Error::new(
+            ErrorCode::Committed,
+            format_args!("lsn={lsn}: id {text} has committed with other operations"),
+        )),
     }
 }

@@ -8,6 +8,8 @@
 //! re-seeds, backups and the scrub cover them. Their keys only increase, so merges move their files
 //! without rewriting them.
 //!
+//! A conflict is a record too, under a key of its own for each id and fingerprint.
+//!
 //! Invariants:
 //! - An id is in the index before a view with its commit is published.
 //! - A part of a generation leaves memory only once a published view has it.
@@ -30,7 +32,7 @@ use parking_lot::Mutex;
 use waybill_store::{IoMode, ReadError, Store, TableId};
 use waybill_vfs::StorageError;
 use waybill_wal::Lsn;
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
 use self::generation::Generation;
 use self::index::Slots;
@@ -53,6 +55,15 @@ pub(crate) fn get_id_key(id: &[u8]) -> IdKey {
     xxh3_128(id).to_le_bytes()
 }
 
+/// Returns the key of the conflict of an id with the operations that have `fingerprint`. The records
+/// of a retry loop cannot share the id's key, because they would overflow its segment of the index.
+pub(crate) fn get_conflict_key(id_key: &IdKey, fingerprint: &[u8; 8]) -> IdKey {
+    let mut input = [0; 24];
+    input[..16].copy_from_slice(id_key);
+    input[16..].copy_from_slice(fingerprint);
+    xxh3_128_with_seed(&input, 1).to_le_bytes()
+}
+
 /// The part of the ids that threads share.
 pub(crate) struct CommitIds {
     store: Arc<Store<Catalog>>,
@@ -60,6 +71,8 @@ pub(crate) struct CommitIds {
     generations: ArcSwap<Vec<Generation>>,
     /// The ids of commits below this LSN have expired.
     expiry_lsn: AtomicU64,
+    /// Above the LSN of every conflict that is in the index.
+    conflict_end_lsn: AtomicU64,
     budget_bytes: u64,
     /// The size of the generation that the writer fills or is about to, whichever is larger.
     peak_segment_count: AtomicUsize,
@@ -84,7 +97,12 @@ impl CommitIds {
         // The view is second, so that it has the parts that these generations lack.
         let generations = self.generations.load();
         let view = self.store.load_view();
-        CommitIdReader { generations, view }
+        let has_conflicts = self.conflict_end_lsn.load(SeqCst) > self.get_expiry_lsn().max(1);
+        CommitIdReader {
+            generations,
+            view,
+            has_conflicts,
+        }
     }
 
     /// Returns the LSN below which a reader may miss ids.
@@ -211,6 +229,8 @@ impl CommitIds {
 pub(crate) struct CommitIdReader {
     generations: Guard<Arc<Vec<Generation>>>,
     view: Guard<Arc<View>>,
+    /// Whether an unexpired conflict can exist. Otherwise a commit needs only one lookup.
+    pub has_conflicts: bool,
 }
 
 impl CommitIdReader {

@@ -19,11 +19,11 @@ pub const MAX_ROW_LSN_OFFSET: Lsn = u8::MAX as Lsn;
 
 type Fingerprint = [u8; 8];
 
-/// A commit with an id.
+/// A commit with an id, or a conflict of one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct IdRecord {
     pub key: IdKey,
-    /// Identifies its operations.
+    /// Identifies its operations. A conflict has the index of the failed operation instead.
     pub fingerprint: Fingerprint,
     pub lsn: Lsn,
 }

@@ -14,7 +14,9 @@ use waybill_wal::Lsn;
 use super::generation::{Generation, GenerationBuilder};
 use super::index::{IDS_PER_SEGMENT, Slots};
 use super::record::{self, IdRecord, MAX_ROW_LSN_OFFSET};
-use super::{CommitIds, GENERATION_TABLE, ID_TABLE, NextSlots, RECORD_TABLE, get_id_key};
+use super::{
+    CommitIds, GENERATION_TABLE, ID_TABLE, NextSlots, RECORD_TABLE, get_conflict_key, get_id_key,
+};
 use crate::Catalog;
 
 /// A lookup probes each generation, so a new one holds this many times the unexpired ids.
@@ -59,6 +61,7 @@ impl CommitIdWriter {
             store: store.clone(),
             generations: Arc::new(generations).into(),
             expiry_lsn: 0.into(),
+            conflict_end_lsn: (view.get_lsn() + 1).into(),
             budget_bytes,
             peak_segment_count: 0.into(),
             next_slots: NextSlots::NotRequested.into(),
@@ -99,6 +102,22 @@ impl CommitIdWriter {
         self.unwritten_records.push(IdRecord {
             key: get_id_key(id),
             fingerprint,
+            lsn,
+        });
+    }
+
+    /// As [`Self::add_id`], for the conflict of the operation at `operation_index`.
+    pub fn add_conflict(
+        &mut self,
+        id: &[u8],
+        fingerprint: &[u8; 8],
+        operation_index: u64,
+        lsn: Lsn,
+    ) {
+        self.shared.conflict_end_lsn.store(lsn + 1, SeqCst);
+        self.unwritten_records.push(IdRecord {
+            key: get_conflict_key(&get_id_key(id), fingerprint),
+            fingerprint: operation_index.to_le_bytes(),
             lsn,
         });
     }

@@ -8,6 +8,7 @@ use super::{Decoder, FormatError, append_bytes, append_varint};
 const HAS_ID: u8 = 1;
 const HAS_IMPORT: u8 = 2;
 const HAS_CHUNKS: u8 = 4;
+const HAS_CONFLICT: u8 = 8;
 
 /// The fingerprint that `COMMIT.RESOLVE` logs for an id that must never commit.
 pub const FENCED_FINGERPRINT: [u8; 8] = [0; 8];
@@ -190,12 +191,21 @@ pub struct CommitHeader<'a> {
     pub import: Option<ChainSummary>,
     /// The directly preceding frames that carry the records of a large commit.
     pub chunks: Option<ChainSummary>,
+    /// The index of the operation that has conflicted. The frame then has no records, and only
+    /// keeps `id` from committing with that fingerprint.
+    pub conflict_index: Option<u64>,
 }
 
 impl<'a> CommitHeader<'a> {
     /// Returns the LSN of the first frame of the transaction that commits at `commit_lsn`.
     pub fn get_first_lsn(&self, commit_lsn: Lsn) -> Lsn {
         (self.import.or(self.chunks)).map_or(commit_lsn, |chain| chain.first_lsn)
+    }
+
+    /// Returns whether the frame only records that its id has not committed.
+    pub fn is_rejection(&self) -> bool {
+        self.conflict_index.is_some()
+            || (self.id).is_some_and(|(_, fingerprint)| *fingerprint == FENCED_FINGERPRINT)
     }
 
     /// An upper bound of the encoded length.
@@ -206,7 +216,8 @@ impl<'a> CommitHeader<'a> {
         output.push(
             self.id.map_or(0, |_| HAS_ID)
                 | self.import.map_or(0, |_| HAS_IMPORT)
-                | self.chunks.map_or(0, |_| HAS_CHUNKS),
+                | self.chunks.map_or(0, |_| HAS_CHUNKS)
+                | self.conflict_index.map_or(0, |_| HAS_CONFLICT),
         );
         output.extend_from_slice(&self.unix_time_us.to_le_bytes());
         append_varint(output, self.uptime_ms);
@@ -219,12 +230,15 @@ impl<'a> CommitHeader<'a> {
             append_varint(output, chain.frame_count);
             output.extend_from_slice(&chain.checksum.to_le_bytes());
         }
+        if let Some(conflict_index) = self.conflict_index {
+            append_varint(output, conflict_index);
+        }
     }
 
     #[inline]
     fn decode(decoder: &mut Decoder<'a>) -> Result<Self, FormatError> {
         let flags = decoder.take_byte()?;
-        if flags & !(HAS_ID | HAS_IMPORT | HAS_CHUNKS) != 0 {
+        if flags & !(HAS_ID | HAS_IMPORT | HAS_CHUNKS | HAS_CONFLICT) != 0 {
             return Err(FormatError::invalid(format_args!(
                 "unknown commit flags {flags:#04x}"
             )));
@@ -242,6 +256,9 @@ impl<'a> CommitHeader<'a> {
         }
         if flags & HAS_CHUNKS != 0 {
             header.chunks = Some(ChainSummary::decode(decoder)?);
+        }
+        if flags & HAS_CONFLICT != 0 {
+            header.conflict_index = Some(decoder.take_varint()?);
         }
         Ok(header)
     }
@@ -269,6 +286,7 @@ mod tests {
                 checksum: 8,
                 ..chain
             }),
+            conflict_index: Some(u64::MAX),
         };
         let mut bytes = Vec::new();
         header.encode(&mut bytes);

@@ -389,7 +389,10 @@ impl Replayer {
             self.apply_record(Record::decode(&mut decoder)?, lsn, lsn, pending)?;
         }
         if let Some((id, fingerprint)) = header.id {
-            self.id_writer.add_id(id, *fingerprint, lsn);
+            match header.conflict_index {
+                None => self.id_writer.add_id(id, *fingerprint, lsn),
+                Some(index) => self.id_writer.add_conflict(id, fingerprint, index, lsn),
+            }
         }
         self.state.commit_ids.record_commit(header.uptime_ms, lsn);
         let oldest_import = self.imports.keys().next().copied();

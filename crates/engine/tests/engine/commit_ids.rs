@@ -69,15 +69,21 @@ fn files_of_expired_ids_are_removed_after_the_next_checkpoint() {
     assert!(!list_files().contains(&id_file));
 }
 
-/// A known limit: see `journal/bug-resend-after-retention.md`.
+/// The documented limit: see `journal/bug-resend-after-retention.md`.
 #[test]
-#[should_panic(expected = "the resend has applied again")]
-fn resend_without_after_applies_once_beyond_retention() {
+fn resend_without_after_counts_as_new_beyond_retention_unless_it_inserts_a_receipt() {
+    const WITH_RECEIPT: &str = "COMMIT other INSERT t receipt 1 n 1 INCR t b n 1";
     let primary = Primary::create();
     primary.commit(INCREMENT);
+    primary.commit(WITH_RECEIPT);
     commit_beyond_retention(&primary);
-    primary.execute(INCREMENT);
-    assert_eq!(primary.list_rows(), ["a=1"], "the resend has applied again");
+    primary.commit(INCREMENT);
+    assert!(
+        primary
+            .execute(WITH_RECEIPT)
+            .starts_with("CONFLICT operation=0")
+    );
+    assert_eq!(primary.list_rows(), ["a=2", "b=1", "receipt=1"]);
 }
 
 #[test]
@@ -131,21 +137,117 @@ fn deduplication_precedes_validation() {
     let lsn = primary.commit(INCREMENT);
     assert_eq!(
         primary.execute("COMMIT id INCR t a n 2"),
-        format!("ERR id \"id\" has committed at LSN {lsn} with other operations")
+        format!("COMMITTED lsn={lsn}: id \"id\" has committed with other operations")
     );
     primary.commit("TABLE.DROP - t");
     assert_eq!(primary.commit(INCREMENT), lsn);
 }
 
+const UPDATE: &str = "COMMIT id DELETE t b UPDATE t a 1 n 5";
+const CREATE_ROW: &str = "COMMIT - PUT t a 1 n 0";
+
+#[track_caller]
+fn assert_update_conflicts(reply: &str) {
+    let expected = "CONFLICT operation=1 table=t key=\"a\": ";
+    assert!(reply.starts_with(expected), "{reply}");
+}
+
 #[test]
-fn rejected_commit_is_not_remembered() {
+fn conflict_stops_an_attempt_that_was_prefetched_before_it() {
     let primary = Primary::create();
+    let delayed = primary.prepare(UPDATE);
+    assert_update_conflicts(&primary.execute(UPDATE));
+    primary.commit(CREATE_ROW);
+    assert_update_conflicts(&primary.finish(delayed));
+    assert_eq!(primary.list_rows(), ["a=0"]);
+}
+
+#[test]
+fn conflict_is_answered_once_durable_and_survives_checkpoint_and_restart() {
+    let mut primary = Primary::create();
+    let mut pending = primary.submit(UPDATE);
+    primary.run_stages(&[Stage::Sequence, Stage::Write, Stage::Apply, Stage::Publish]);
+    assert_eq!(pending.poll_reply(), None);
+    primary.run_until_idle();
+    assert_update_conflicts(&pending.poll_reply().unwrap());
+    for has_checkpoint in [false, true] {
+        if has_checkpoint {
+            primary.take_checkpoint();
+        }
+        primary = primary.restart_after_power_loss();
+        let lsn = primary.commit(CREATE_ROW);
+        assert_update_conflicts(&primary.execute(UPDATE));
+        assert_eq!(primary.database.get_applied_lsn(), lsn);
+    }
+}
+
+#[test]
+fn retry_loop_keeps_its_id_and_each_of_its_conflicts_is_final() {
+    let primary = Primary::create();
+    let format_attempt = |count| format!("COMMIT id REQUIRE t a n LT {count} INCR t b n 1");
+    // More conflicts than a segment of the index has slots.
+    for count in 1..600 {
+        assert!(
+            primary
+                .execute(&format_attempt(count))
+                .starts_with("CONFLICT")
+        );
+    }
+    primary.commit(CREATE_ROW);
+    for count in 1..600 {
+        assert!(
+            primary
+                .execute(&format_attempt(count))
+                .starts_with("CONFLICT")
+        );
+    }
+    let lsn = primary.commit(&format_attempt(600));
+    assert_eq!(primary.commit("COMMIT.RESOLVE id"), lsn);
+    assert_eq!(primary.list_rows(), ["a=0", "b=1"]);
+}
+
+#[test]
+fn conflict_of_an_import_names_the_same_operation_again() {
+    let primary = Primary::create();
+    let import_id = primary.stage_import("PUT t c 1 n 1");
+    let format_commit = |id| format!("COMMIT {id} IMPORT {import_id} 1 UPDATE t a 1 n 5");
+    assert_update_conflicts(&primary.execute(&format_commit("id")));
+    primary.commit(CREATE_ROW);
+    assert_update_conflicts(&primary.execute(&format_commit("id")));
+    primary.commit(&format_commit("other"));
+    assert_eq!(primary.list_rows(), ["a=5", "c=1"]);
+}
+
+#[test]
+fn conflict_expires_with_the_ids_and_is_then_reported_as_expired() {
+    let primary = Primary::create();
+    let after_lsn = primary.database.get_applied_lsn();
+    assert_update_conflicts(&primary.execute(UPDATE));
+    primary.commit(CREATE_ROW);
+    commit_beyond_retention(&primary);
+    let mut batch = primary.prepare_batch(0, Some(b"id"), &["DELETE t b UPDATE t a 1 n 5"]);
+    batch.set_after_lsn(after_lsn);
     assert!(
         primary
-            .execute("COMMIT id UPDATE t a 0")
+            .finish(WriteRequest::Commits(batch))
+            .starts_with("EXPIRED")
+    );
+    primary.commit(UPDATE);
+}
+
+#[test]
+fn invalid_commit_and_conflict_without_an_id_log_nothing() {
+    let primary = Primary::create();
+    let lsn = primary.database.get_applied_lsn();
+    assert!(
+        primary
+            .execute("COMMIT - UPDATE t a 0")
             .starts_with("CONFLICT")
     );
-    primary.commit(INCREMENT);
+    assert!(primary.execute("COMMIT id PUT u a 0").starts_with("ERR"));
+    assert_eq!(primary.database.get_applied_lsn(), lsn);
+    primary.commit("TABLE.CREATE u n INT");
+    primary.commit("COMMIT id PUT u a 0");
 }
 
 #[test]

@@ -17,6 +17,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use waybill_engine::Epoch;
+use waybill_protocol::ErrorCode;
 use waybill_wal::{Frame, FrameKind, LogPosition, Lsn};
 
 use crate::violation::{ensure, violation};
@@ -27,6 +28,9 @@ use state::State;
 
 /// What a `COMMIT.RESOLVE` logs after the commit id.
 const FENCE_FINGERPRINT: [u8; 8] = [0; 8];
+
+/// In the first byte of a commit frame: the frame only records a conflict.
+const CONFLICT_FLAG: u8 = 8;
 
 /// The result of the history through one frame.
 #[derive(Clone)]
@@ -45,6 +49,8 @@ struct RequestRecord {
     live_attempt_count: usize,
     is_resolve_sent: bool,
     is_fenced: bool,
+    /// Whether a conflict of the request is in the history.
+    has_conflicted: bool,
     /// More than one only after its id has expired, or for an idempotent schema change.
     commit_lsns: Vec<Lsn>,
 }
@@ -173,6 +179,7 @@ impl Model {
             live_attempt_count: 0,
             is_resolve_sent: false,
             is_fenced: false,
+            has_conflicted: false,
             commit_lsns: Vec::new(),
         });
         self.requests.len() - 1
@@ -258,6 +265,23 @@ impl Model {
         );
         if record.is_resolve_sent && rest == FENCE_FINGERPRINT {
             record.is_fenced = true;
+            return Ok(state);
+        }
+        ensure!(
+            may_repeat || !record.has_conflicted,
+            ExactlyOnce,
+            "request {index} is logged at LSN {lsn} after its conflict"
+        );
+        if frame.payload[0] & CONFLICT_FLAG != 0 {
+            let code = state
+                .execute(index, &record.request, (first_lsn, lsn))
+                .err();
+            ensure!(
+                code == Some(ErrorCode::Conflict),
+                Serializability,
+                "request {index} conflicts at LSN {lsn}, expected {code:?}"
+            );
+            record.has_conflicted = true;
             return Ok(state);
         }
         ensure!(

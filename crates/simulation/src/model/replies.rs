@@ -111,6 +111,14 @@ impl Model {
             ExactlyOnce,
             "{attempt:?} is rejected with \"{error}\", but its id has committed at {commit_lsns:?}"
         );
+        if error.code == ErrorCode::Conflict && request.has_id() && !attempt.is_resolve {
+            ensure!(
+                record.has_conflicted,
+                WitnessedBeforeExposure,
+                "{attempt:?} is rejected with \"{error}\" before its conflict is durable"
+            );
+            return Ok("replies: conflict");
+        }
         let is_rejected_in = |state: &State| {
             state
                 .execute(attempt.index, request, (Lsn::MAX, Lsn::MAX))
