@@ -42,7 +42,7 @@ pub use bit_flips::sweep_bit_flips;
 pub use cluster::Cluster;
 pub use lost_nodes::WAITS_FOR_LOST_NODES;
 pub use node::{CrashKind, DiskFault};
-pub use runner::{Failure, run_cases, run_seed};
+pub use runner::{Failure, run_cases, run_seed, run_seed_twice};
 pub use settings::Settings;
 pub use sweep::sweep_disk_faults;
 pub use violation::{Check, Violation};

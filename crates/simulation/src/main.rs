@@ -5,7 +5,8 @@ use std::time::Instant;
 
 use clap::{Parser, ValueEnum};
 use waybill_simulation::{
-    Counters, Failure, Settings, run_cases, run_seed, sweep_bit_flips, sweep_disk_faults,
+    Counters, Failure, Settings, run_cases, run_seed, run_seed_twice, sweep_bit_flips,
+    sweep_disk_faults,
 };
 
 #[global_allocator]
@@ -50,6 +51,9 @@ struct Options {
     /// Prints each violation of a random run and continues, to show how often each kind occurs.
     #[arg(long)]
     keep_going: bool,
+    /// Runs each seed of a random run twice, and compares the events.
+    #[arg(long)]
+    twice: bool,
     /// Prints the settings and every event of a random run.
     #[arg(long, conflicts_with = "seed_count")]
     trace: bool,
@@ -86,7 +90,12 @@ fn run_simulations(options: &Options) -> Result<Counters, Failure> {
                 if options.trace {
                     println!("{settings:?}");
                 }
-                match run_seed(settings) {
+                let run_case = if options.twice {
+                    run_seed_twice
+                } else {
+                    run_seed
+                };
+                match run_case(settings) {
                     Err(violation) if options.keep_going => {
                         eprintln!("case {seed}: {violation}");
                         let mut counters = Counters::default();

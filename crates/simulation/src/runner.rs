@@ -7,6 +7,7 @@ use std::sync::Once;
 use parking_lot::Mutex;
 
 use crate::faults::{FaultInjector, choose_disk_fault};
+use crate::violation::ensure;
 use crate::{Cluster, Counters, Report, Result, Settings, Violation};
 
 thread_local! {
@@ -28,6 +29,20 @@ pub fn run_seed(settings: Settings) -> Result<Report> {
     let mut cluster = Cluster::new(settings);
     run_faults(&mut cluster)?;
     Ok(cluster.get_report().clone())
+}
+
+/// As [`run_seed`], and checks that a second run has the same result. That run has a new thread,
+/// with other addresses, other keys for its hash maps and empty thread-local buffers.
+pub fn run_seed_twice(settings: Settings) -> Result<Report> {
+    let first = run_seed(settings.clone())?;
+    let thread = std::thread::spawn(|| run_seed(settings));
+    let second = thread.join().expect("the second run has panicked")?;
+    ensure!(
+        first == second,
+        Determinism,
+        "the first run had {first:?}, and the second {second:?}"
+    );
+    Ok(first)
 }
 
 fn run_faults(cluster: &mut Cluster) -> Result {

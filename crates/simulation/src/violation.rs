@@ -31,6 +31,8 @@ pub enum Check {
     Progress,
     /// Nodes that have caught up have the same state.
     Convergence,
+    /// Two runs of a seed have the same events.
+    Determinism,
 }
 
 /// A failed check.
