@@ -1,9 +1,11 @@
 //! The quick share of the simulation. The binary runs the same code for more seeds.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
+use parking_lot::Mutex;
 use waybill_simulation::{
-    Settings, WAITS_FOR_LOST_NODES, WaitKind, run_cases, run_seed, sweep_bit_flips,
+    Settings, WAITS_FOR_LOST_NODES, WaitKind, run_cases, run_seed, run_seed_twice, sweep_bit_flips,
     sweep_disk_faults,
 };
 
@@ -165,19 +167,22 @@ fn synchronous_primary_recovers_from_the_loss_of_its_other_voter() {
 
 #[test]
 fn seed_determines_trace() {
-    let run = |seed| {
-        run_seed(Settings::from_seed(seed)).unwrap_or_else(|error| panic!("seed {seed}: {error}"))
+    let modes = [
+        Settings::from_seed,
+        Settings::from_seed_with_operands,
+        Settings::from_seed_with_failover,
+        Settings::from_seed_with_transitions,
+        Settings::from_seed_with_old_disks,
+    ];
+    let cases = (0..modes.len()).flat_map(|mode_index| (0..6).map(move |seed| (mode_index, seed)));
+    let trace_hashes = Mutex::new(BTreeSet::new());
+    // Concurrent runs share the allocators of the process, so each run gets other addresses.
+    let run_case = |(mode_index, seed): (usize, u64)| {
+        let report = run_seed_twice(modes[mode_index](seed))?;
+        assert!(trace_hashes.lock().insert(report.trace_hash));
+        Ok(report.counters)
     };
-    for seed in 1..6 {
-        let report = run(seed);
-        // Another thread has other addresses and other keys for its hash maps.
-        assert_eq!(
-            report,
-            std::thread::spawn(move || run(seed)).join().unwrap(),
-            "seed={seed}"
-        );
-        assert_ne!(report.trace_hash, run(0).trace_hash, "seed={seed}");
-    }
+    run_cases(cases, THREAD_COUNT, run_case).unwrap_or_else(|failure| panic!("{failure}"));
 }
 
 #[test]

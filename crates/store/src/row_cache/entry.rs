@@ -9,7 +9,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use waybill_entry::{FoldedEntry, MergeOperator};
 use waybill_memtable::Entry;
-use waybill_prefetch::CACHE_LINE_BYTES;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::heap::{Evacuation, get_slot_bytes};
@@ -135,9 +134,8 @@ impl CacheEntry {
         self.0.get_start().as_ptr()
     }
 
-    pub fn get_line_count(&self) -> usize {
-        let offset = self.get_address().addr() % CACHE_LINE_BYTES;
-        (offset + self.0.get_total_bytes()).div_ceil(CACHE_LINE_BYTES)
+    pub fn get_length(&self) -> usize {
+        self.0.get_total_bytes()
     }
 
     pub fn get_memory_bytes(&self) -> u64 {

@@ -2,21 +2,20 @@
 
 use std::mem;
 
-use waybill_prefetch::{defer_prefetch_lines, prefetch_lines};
+use waybill_prefetch::{CACHE_LINE_BYTES, defer_prefetch_lines, prefetch_lines};
 
 use super::entry::{CacheEntry, EntryKey};
+use super::heap::SLOT_ALIGNMENT;
 use crate::SequenceNumber;
 
 pub const WAY_COUNT: usize = 16;
 /// Each hit adds this to the credit of an entry. Each pass of the clock hand takes one for every
-/// [`LINES_PER_CREDIT`], so the entries with the most hits per byte stay.
+/// [`WORDS_PER_CREDIT`], so the entries with the most hits per byte stay.
 const HIT_CREDIT: u8 = 4;
 const MAX_CREDIT: u8 = 8 * HIT_CREDIT;
-const LINES_PER_CREDIT: u8 = 4;
+const WORDS_PER_CREDIT: u8 = 32;
 /// Updating an entry this often costs about as much CPU time as filling it again from the disk.
 const MAX_UNREAD_WRITE_COUNT: u8 = 64;
-/// The hardware prefetches the rest of a longer entry.
-const MAX_PREFETCHED_LINE_COUNT: usize = 32;
 
 /// A miss reads only the first cache line.
 #[derive(Default)]
@@ -28,7 +27,8 @@ pub struct Set {
     tags: [u16; WAY_COUNT],
     credits: [u8; WAY_COUNT],
     unread_write_counts: [u8; WAY_COUNT],
-    prefetched_line_counts: [u8; WAY_COUNT],
+    /// See [`count_words`].
+    word_counts: [u8; WAY_COUNT],
     /// The tags of the last misses that a full cache has not admitted, newest first.
     refused_tags: [u16; WAY_COUNT],
     entries: [Option<CacheEntry>; WAY_COUNT],
@@ -46,7 +46,10 @@ impl Set {
     pub fn prefetch_entries(&self, hash: u64) -> bool {
         let mut has_entry = false;
         for (way, entry) in self.iter_candidates(hash) {
-            defer_prefetch_lines(entry.get_address(), self.prefetched_line_counts[way].into());
+            let start = entry.get_address();
+            let length = usize::from(self.word_counts[way]) * SLOT_ALIGNMENT;
+            let line_count = (start.addr() % CACHE_LINE_BYTES + length).div_ceil(CACHE_LINE_BYTES);
+            defer_prefetch_lines(start, line_count);
             has_entry = true;
         }
         has_entry
@@ -95,7 +98,7 @@ impl Set {
         let entry = self.entries[way].as_mut().expect("the way has an entry");
         self.unread_write_counts[way] += 1;
         let is_kept = self.unread_write_counts[way] <= MAX_UNREAD_WRITE_COUNT && update(entry);
-        self.prefetched_line_counts[way] = count_prefetched_lines(entry);
+        self.word_counts[way] = count_words(entry);
         is_kept
     }
 
@@ -119,7 +122,7 @@ impl Set {
             way
         });
         self.unread_write_counts[way] = 0;
-        self.prefetched_line_counts[way] = count_prefetched_lines(&entry);
+        self.word_counts[way] = count_words(&entry);
         self.entries[way].replace(entry)
     }
 
@@ -131,7 +134,7 @@ impl Set {
     /// One pass of the clock hand: lowers the credits, and passes the entries without any to `evict`.
     pub fn age_entries(&mut self, mut evict: impl FnMut(CacheEntry)) {
         for way in 0..WAY_COUNT {
-            let cost = (self.prefetched_line_counts[way] / LINES_PER_CREDIT).max(1);
+            let cost = (self.word_counts[way] / WORDS_PER_CREDIT).max(1);
             match self.credits[way] {
                 0 => self.remove_entry(way).into_iter().for_each(&mut evict),
                 credit => self.credits[way] = credit.saturating_sub(cost),
@@ -161,6 +164,39 @@ impl Set {
     }
 }
 
-fn count_prefetched_lines(entry: &CacheEntry) -> u8 {
-    entry.get_line_count().min(MAX_PREFETCHED_LINE_COUNT) as u8
+/// Returns the length of `entry` in units of [`SLOT_ALIGNMENT`], up to 2 KiB. The hardware prefetches
+/// the rest of a longer entry. Unlike a count of cache lines, it does not depend on the address, so
+/// evictions are reproducible.
+fn count_words(entry: &CacheEntry) -> u8 {
+    u8::try_from(entry.get_length().div_ceil(SLOT_ALIGNMENT)).unwrap_or(u8::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::super::entry::{EntryBuilder, EntryKind};
+    use super::*;
+
+    #[test]
+    fn eviction_does_not_depend_on_the_address_of_an_entry() {
+        let _guard = super::super::heap::TEST_LOCK.lock();
+        for name_length in (300..800).step_by(8) {
+            let name = vec![b'k'; name_length];
+            let key = EntryKey::new(1, EntryKind::Row, &name);
+            let create_entry =
+                |_| EntryBuilder::new(&name, 1).create_entry(&key, SequenceNumber(0), 0);
+            let entries = Vec::from_iter((0..8).map(create_entry));
+            let count_passes = |entry: &CacheEntry| {
+                let mut set = Set::default();
+                set.insert_entry(&key, entry.clone());
+                (0..MAX_CREDIT).position(|_| {
+                    set.age_entries(drop);
+                    set.find_entry(&key).is_none()
+                })
+            };
+            let pass_counts = BTreeSet::from_iter(entries.iter().map(count_passes));
+            assert_eq!(pass_counts.len(), 1, "name_length={name_length}");
+        }
+    }
 }
