@@ -2,10 +2,10 @@
 //! with simulated disks, network and clocks, and checks it against a model after every step.
 //!
 //! ```text
-//! Cluster ─┬─ Machine ─ Process ─ NodeState, Database, Sender, Supervisor   (production code)
+//! Cluster ─┬─ Machine ─ Process ─ NodeDriver ─ the production state machines
 //!          ├─ Workload: clients and importers
 //!          ├─ faults
-//!          └─ World: random source, time, Network, Model, Trace
+//!          └─ World: random source, time, Network, Model, History, Trace
 //! ```
 //!
 //! The seed decides everything: the settings, the requests, which step runs next and which fault
@@ -25,7 +25,6 @@ mod cluster;
 mod faults;
 mod lost_nodes;
 mod model;
-mod network;
 mod node;
 mod operator;
 mod reads;
@@ -49,7 +48,6 @@ pub use violation::{Check, Violation};
 pub use waits::WaitKind;
 pub use world::{Counters, Report};
 
-/// The index of a machine in its cluster.
-pub type NodeIndex = usize;
+pub use waybill_cluster_driver::NodeIndex;
 
 type Result<T = (), E = Violation> = std::result::Result<T, E>;

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use waybill_cluster_driver::choose_log_uniform;
 use waybill_engine::DatabaseOptions;
 use waybill_replication::{NodeOptions, ReplicationTimings};
 use waybill_wal::{DatabaseId, LogOptions};
 
 use crate::NodeIndex;
-use crate::world::choose_log_uniform;
 
 pub(crate) const DATA_DIRECTORY: &str = "/var/data";
 

@@ -1,5 +1,7 @@
 //! The properties that the simulation checks.
 
+use waybill_cluster_driver::{Invariant, InvariantViolation};
+
 /// A property of the database.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Check {
@@ -11,6 +13,12 @@ pub enum Check {
     FollowerPrefix,
     /// A term has at most one primary.
     SinglePrimary,
+    /// See [`Invariant::NoLoss`].
+    NoLoss,
+    /// See [`Invariant::UniqueLsn`].
+    UniqueLsn,
+    /// See [`Invariant::ForcedLoss`].
+    ForcedLoss,
     /// A request commits at most once, and never after its rejection or `COMMIT.RESOLVE`.
     ExactlyOnce,
     /// Each commit and each reply agrees with a serial execution in log order.
@@ -43,6 +51,18 @@ pub struct Violation {
     pub check: Check,
     /// The observed and the expected values.
     pub detail: String,
+}
+
+impl From<InvariantViolation> for Violation {
+    fn from(InvariantViolation { invariant, detail }: InvariantViolation) -> Self {
+        let check = match invariant {
+            Invariant::SinglePrimary => Check::SinglePrimary,
+            Invariant::NoLoss => Check::NoLoss,
+            Invariant::UniqueLsn => Check::UniqueLsn,
+            Invariant::ForcedLoss => Check::ForcedLoss,
+        };
+        Self { check, detail }
+    }
 }
 
 /// Creates a [`Violation`] from the name of a [`Check`] and a format string.

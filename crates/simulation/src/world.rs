@@ -1,20 +1,20 @@
 //! What all simulated actors share: randomness, time, the network, the model and the trace.
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
+use std::{fmt, io};
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use waybill_engine::Clock;
+use waybill_cluster_driver::{
+    Environment, History, Jitter, Network, NodeClock, StreamFault, VirtualTime, choose_log_uniform,
+};
 use waybill_replication::NodeId;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::model::Model;
-use crate::network::Network;
 use crate::{NodeIndex, Settings};
 
 /// How often each kind of event occurred. Shows which paths a run has reached.
@@ -55,28 +55,13 @@ pub struct Report {
     pub counters: Counters,
 }
 
-/// A period in which each operation of a disk or a link takes longer.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Slowdown {
-    pub latency: Duration,
-    pub end_time: Duration,
-}
-
-impl Slowdown {
-    pub fn get_latency(&self, now: Duration) -> Duration {
-        match now < self.end_time {
-            true => self.latency,
-            false => Duration::ZERO,
-        }
-    }
-}
-
 /// The state outside the machines and clients.
 pub(crate) struct World {
     pub settings: Settings,
     pub random: SmallRng,
     pub network: Network,
     pub model: Model,
+    pub history: History,
     pub report: Report,
     /// The primary of each term.
     pub primary_ids: BTreeMap<u64, NodeId>,
@@ -90,14 +75,16 @@ pub(crate) struct World {
     pub has_forced_promotion: bool,
     /// The last node that has changed its role, term or state, until the fault injector takes it.
     pub changed_node_index: Option<NodeIndex>,
-    time_us: Arc<AtomicU64>,
+    time: VirtualTime,
 }
 
 impl World {
     pub fn new(settings: Settings) -> Self {
+        let (time, max_delay) = (VirtualTime::default(), settings.max_network_delay);
         Self {
             random: SmallRng::seed_from_u64(xxh3_64(&settings.seed.to_le_bytes())),
-            network: Network::new(&settings),
+            network: Network::new(time.clone(), Some(Jitter { max_delay })),
+            history: History::default(),
             model: Model::new(&settings),
             report: Report {
                 trace_hash: 0,
@@ -109,27 +96,45 @@ impl World {
             has_stored_damage: false,
             has_forced_promotion: false,
             changed_node_index: None,
-            time_us: Arc::default(),
+            time,
             settings,
         }
     }
 
     /// Returns the time since the start of the run. No node sees this clock.
     pub fn get_time(&self) -> Duration {
-        Duration::from_micros(self.time_us.load(Relaxed))
+        self.time.get_time()
     }
 
     pub fn advance_time(&mut self, duration: Duration) {
-        self.time_us.fetch_add(duration.as_micros() as u64, Relaxed);
+        self.time.advance_time(duration);
     }
 
     /// Returns a clock with the rate of [`Self::get_time`] and an origin of its own.
-    pub fn create_clock(&mut self) -> Arc<dyn Clock> {
-        let offset_us = self.random.random_range(0..100_000_000);
-        Arc::new(OffsetClock {
-            time_us: self.time_us.clone(),
-            offset_us,
-        })
+    pub fn create_clock(&mut self) -> Arc<NodeClock> {
+        let origin = Duration::from_micros(self.random.random_range(0..100_000_000));
+        self.time.create_clock(origin)
+    }
+
+    /// Runs `step` of a node on the network, and records the stream faults that it meets.
+    pub fn run_on_network<T>(&mut self, step: impl FnOnce(&mut Environment<'_>) -> T) -> T {
+        let resolve_address = |address: &str| {
+            (self.settings.resolve_address(address)).ok_or(io::ErrorKind::ConnectionRefused.into())
+        };
+        let output = step(&mut Environment {
+            network: &mut self.network,
+            random: &mut self.random,
+            resolve_address: &resolve_address,
+        });
+        for (route, fault) in self.network.take_occurred_faults() {
+            let name = match fault {
+                StreamFault::Cut => "stream cuts",
+                StreamFault::FlipBit(_) => "stream bit flips",
+                StreamFault::DelayUntil(_) => "stream delays",
+            };
+            self.record_event(name, format_args!("route {route:?}"));
+        }
+        output
     }
 
     /// Returns `true` once in `count` calls on average.
@@ -157,32 +162,10 @@ impl World {
         self.report.counters.add(name, 1);
         self.record_value(xxh3_64_with_seed(
             name.as_bytes(),
-            self.time_us.load(Relaxed),
+            self.get_time().as_micros() as u64,
         ));
         if self.settings.prints_trace {
             println!("{:10.6} {name}: {detail}", self.get_time().as_secs_f64());
         }
-    }
-}
-
-/// Returns a value in `range` with each order of magnitude equally likely.
-pub(crate) fn choose_log_uniform(random: &mut SmallRng, range: Range<u64>) -> u64 {
-    let exponent = random.random_range((range.start + 1).ilog2()..=range.end.ilog2());
-    let (start, end) = ((1 << exponent) - 1, (2 << exponent) - 1);
-    random.random_range(range.start.max(start)..range.end.min(end))
-}
-
-struct OffsetClock {
-    time_us: Arc<AtomicU64>,
-    offset_us: u64,
-}
-
-impl Clock for OffsetClock {
-    fn get_monotonic_time(&self) -> Duration {
-        Duration::from_micros(self.time_us.load(Relaxed) + self.offset_us)
-    }
-
-    fn get_unix_time(&self) -> Duration {
-        self.get_monotonic_time()
     }
 }

@@ -3,6 +3,7 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
+use waybill_cluster_driver::Invariant;
 use waybill_replication::{Role, State};
 
 use crate::cluster::{Cluster, PRIMARY};
@@ -128,6 +129,8 @@ fn start_clone_during_pause() -> (Cluster, usize) {
 #[test]
 fn clone_has_no_lease_and_halts_if_its_voters_follow_its_original() {
     let (mut cluster, clone) = start_clone_during_pause();
+    // The original acknowledges alone, beside a clone that no follower can tell from a restart.
+    cluster.permit_violations(&[Invariant::NoLoss]);
     assert!(cluster.get_status(clone).lag > SETTLING_TIME);
     cluster.commit_rows("original", 1, 10);
     cluster.wait_for_state(clone, State::Halted);

@@ -1,12 +1,14 @@
 //! Runs the state machines of several nodes on one thread, with a virtual clock and network.
+//!
+//! A test fails at its end if the history of its cluster violates an [`Invariant`].
 
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use waybill_cluster_driver::{History, Invariant, Network, NodeDriver, VirtualTime};
 use waybill_engine::{Database, Outcome};
 use waybill_faultfs::FaultFileSystem;
 use waybill_replication::protocol::{Action, Channel, MemberState, Message, PROTOCOL_VERSIONS};
@@ -18,6 +20,7 @@ use waybill_store::IoMode;
 use waybill_wal::DatabaseId;
 
 use crate::machine::{Machine, run_stages, transfer_output};
+use crate::scheduler::{finish_closed_connections, run_in_process, run_turn};
 use crate::support::{
     CREATE_TABLE, DATA_DIRECTORY, create_options, format_put, get_digest, submit_command,
 };
@@ -28,8 +31,25 @@ const MAX_WAIT: Duration = Duration::from_secs(60);
 
 pub struct Cluster {
     pub machines: Vec<Machine>,
-    elapsed_us: Arc<AtomicU64>,
+    time: VirtualTime,
+    network: Network,
+    history: History,
+    /// The invariants that the faults of the test can break undetectably.
+    permitted_violations: Vec<Invariant>,
     start_count: u64,
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            return;
+        }
+        self.record_nodes();
+        let violations = (self.history.list_violations())
+            .filter(|violation| !self.permitted_violations.contains(&violation.invariant));
+        let messages = Vec::from_iter(violations.map(|violation| violation.to_string()));
+        assert!(messages.is_empty(), "{}", messages.join("\n"));
+    }
 }
 
 /// Returns a disk with a new database.
@@ -44,9 +64,13 @@ pub fn create_primary_disk(database_id: u128) -> FaultFileSystem {
 impl Cluster {
     /// Starts a primary with one table. A machine's address is its index.
     pub fn new() -> Self {
+        let time = VirtualTime::default();
         let mut cluster = Self {
             machines: Vec::new(),
-            elapsed_us: Arc::default(),
+            network: Network::new(time.clone(), None),
+            time,
+            history: History::default(),
+            permitted_violations: Vec::new(),
             start_count: 0,
         };
         cluster.add_machine(create_primary_disk(1), None);
@@ -62,7 +86,7 @@ impl Cluster {
         let follow = upstream_index.map(|index| index.to_string());
         let options = create_options(&index.to_string(), follow.as_deref());
         let origin = Duration::from_secs(1000 * (index as u64 * 3 % 5));
-        let machine = Machine::new(disk, options, self.elapsed_us.clone(), origin);
+        let machine = Machine::new(disk, options, self.time.create_clock(origin));
         self.machines.push(machine);
         index
     }
@@ -84,25 +108,60 @@ impl Cluster {
 
     pub fn start_node(&mut self, index: usize) -> Result<(), NodeError> {
         self.start_count += 1;
-        self.machines[index].start(self.start_count)
+        let machine = &mut self.machines[index];
+        let mut process = NodeDriver::open(
+            index,
+            machine.disk.to_shared(),
+            machine.options.clone(),
+            machine.clock.clone(),
+            self.start_count,
+            &mut self.network,
+        )?;
+        process.recover()?;
+        (machine.process, machine.failure) = (Some(process), None);
+        Ok(())
     }
 
     /// Cuts the power of a machine. Its peers see their connections close.
     pub fn crash_node(&mut self, index: usize) {
-        self.machines[index].crash();
-        self.close_connections_to(index);
+        self.record_nodes();
+        let machine = &mut self.machines[index];
+        (machine.disk, machine.process) = (machine.disk.simulate_power_loss(), None);
+        self.network.stop_listening(index);
+        finish_closed_connections(&mut self.machines, &mut self.network);
+    }
+
+    /// As [`Self::crash_node`], while the output of its senders is in flight.
+    pub fn crash_node_after_sending(&mut self, index: usize) {
+        let (machines, network) = (&mut self.machines, &mut self.network);
+        run_in_process(machines, network, index, |process, environment| {
+            process.flush_senders(environment, |socket| {
+                socket.set_windows(usize::MAX, usize::MAX);
+                true
+            })
+        });
+        self.crash_node(index);
     }
 
     /// Cuts a running machine off from all others, or reconnects it.
     pub fn set_reachable(&mut self, index: usize, is_reachable: bool) {
-        self.machines[index].link.is_silent = !is_reachable;
-        self.machines[index].is_listening = is_reachable;
-        self.close_connections_to(index);
+        let machine = &mut self.machines[index];
+        (machine.link.is_silent, machine.is_listening) = (!is_reachable, is_reachable);
+        if let Some(process) = &mut machine.process {
+            process.close_senders(&mut self.network);
+        }
     }
 
-    fn close_connections_to(&mut self, index: usize) {
-        for machine in &mut self.machines {
-            machine.close_connections_to(index);
+    /// Declares that no node can detect the faults of the test, so that they may break `invariants`.
+    pub fn permit_violations(&mut self, invariants: &[Invariant]) {
+        self.permitted_violations.extend(invariants);
+    }
+
+    fn record_nodes(&mut self) {
+        for (index, machine) in self.machines.iter().enumerate() {
+            if let Some(process) = &machine.process {
+                (self.history).record_node(index, &process.node, &process.get_status());
+            }
         }
     }
 
@@ -134,7 +193,7 @@ impl Cluster {
     }
 
     pub fn get_node(&self, index: usize) -> &NodeState {
-        self.machines[index].state.as_ref().unwrap()
+        self.machines[index].get_node().unwrap()
     }
 
     pub fn get_database(&self, index: usize) -> Arc<Database> {
@@ -185,7 +244,7 @@ impl Cluster {
             action,
         });
         let machine = &self.machines[index];
-        let mut session = Sender::new(machine.state.clone().unwrap(), machine.get_time());
+        let mut session = Sender::new(machine.get_node().unwrap().clone(), machine.get_time());
         transfer_output(&mut caller, &mut session.channel);
         self.wait_until(|cluster| {
             session.poll(cluster.machines[index].get_time(), IoMode::Blocking) == SenderStep::Close
@@ -236,8 +295,8 @@ impl Cluster {
         let mut elapsed = Duration::ZERO;
         while !condition(self) {
             if elapsed >= MAX_WAIT {
-                let running =
-                    (0..self.machines.len()).filter(|&index| self.machines[index].state.is_some());
+                let running = (0..self.machines.len())
+                    .filter(|&index| self.machines[index].process.is_some());
                 let statuses: Vec<_> = running.map(|index| self.get_status(index)).collect();
                 panic!("the condition does not hold after {MAX_WAIT:?}: {statuses:#?}");
             }
@@ -256,7 +315,9 @@ impl Cluster {
     #[track_caller]
     pub fn wait_for_primary(&mut self) -> usize {
         let is_writable = |machine: &Machine| {
-            (machine.state.as_ref()).is_some_and(|node| node.get_writable().is_ok())
+            machine
+                .get_node()
+                .is_some_and(|node| node.get_writable().is_ok())
         };
         self.wait_until(|cluster| cluster.machines.iter().any(is_writable));
         self.machines.iter().position(is_writable).unwrap()
@@ -282,11 +343,13 @@ impl Cluster {
     }
 
     pub fn run_tick(&mut self) {
-        self.elapsed_us.fetch_add(TICK.as_micros() as u64, Relaxed);
-        let upstreams: Vec<_> = (self.machines.iter()).map(Machine::get_listener).collect();
-        for machine in &mut self.machines {
-            if machine.failure.is_none() {
-                machine.failure = machine.run_tick(&upstreams).err();
+        // The test may have written since the last tick.
+        self.record_nodes();
+        self.time.advance_time(TICK);
+        for index in 0..self.machines.len() {
+            if self.machines[index].failure.is_none() {
+                let result = run_turn(&mut self.machines, &mut self.network, index);
+                self.machines[index].failure = result.err();
             }
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
+use waybill_cluster_driver::Invariant;
 use waybill_faultfs::FaultFileSystem;
 use waybill_replication::AdminCommand;
 use waybill_store::IoMode;
@@ -79,7 +80,7 @@ impl History {
 
     /// Returns the last commit that a read on the node at `index` shows.
     fn find_last_commit(&self, index: usize) -> Option<usize> {
-        let node = self.cluster.machines[index].state.as_ref()?;
+        let node = self.cluster.machines[index].get_node()?;
         let view = node.get_readable().ok()?.get_view();
         let table = view.get_schema().list_tables().next()?.id;
         (0..self.commit_count).rfind(|commit| {
@@ -101,6 +102,10 @@ fn check_rollback(seed: u64) {
         has_removals: seed % 3 != 1,
         has_synchronous_commits: seed % 3 != 2,
     };
+    // The rollback can drop commits that the primary has acknowledged alone and not shipped.
+    history
+        .cluster
+        .permit_violations(&[Invariant::NoLoss, Invariant::UniqueLsn]);
     let mut shown_commit = None;
     for _ in 0..history.random.random_range(4..24) {
         history.run_step();

@@ -16,6 +16,7 @@ mod outdated_disks;
 mod promotions;
 mod quorums;
 mod rejoin;
+mod scheduler;
 mod seeding;
 mod stalled_disks;
 mod streaming;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use waybill_cluster_driver::Invariant;
 use waybill_faultfs::FaultFileSystem;
 use waybill_replication::{AdminCommand, Role, State, Unavailable};
 
@@ -312,6 +313,8 @@ fn lost_voter_does_not_prevent_a_lossless_promotion_after_a_restart_of_the_prima
 fn late_follower_detects_fork_whether_or_not_log_is_retained() {
     for is_truncated in [false, true] {
         let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::clone_disk);
+        // The operator declares a follower lost that returns.
+        cluster.permit_violations(&[Invariant::NoLoss, Invariant::UniqueLsn]);
         let digest = get_digest(&cluster.get_database(FOLLOWER));
         cluster.crash_node(FOLLOWER);
         cluster.restart_node(PRIMARY, Some(backup));
@@ -442,12 +445,14 @@ fn follower_that_leaves_a_halt_answers_reads_but_is_not_serving_until_it_has_cau
 #[test]
 fn delayed_frames_do_not_fork_a_follower_that_has_confirmed_a_rolled_back_primary() {
     let mut cluster = create_cluster(1, 0);
+    // The rollback drops commits that the primary has acknowledged alone.
+    cluster.permit_violations(&[Invariant::NoLoss, Invariant::UniqueLsn]);
     let backup = cluster.machines[PRIMARY].disk.clone_disk();
     cluster.machines[FOLLOWER].link.bytes_per_tick = Some(0);
     cluster.commit_rows("before", 2, 10);
     cluster.run_for(Duration::from_millis(100));
     // The follower's connection outlives the process.
-    cluster.machines[PRIMARY].crash();
+    cluster.crash_node_after_sending(PRIMARY);
     cluster.machines[PRIMARY].disk = backup;
     cluster.start_node(PRIMARY).unwrap();
     cluster.wait_for_state(PRIMARY, State::Serving);

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
+use waybill_cluster_driver::Invariant;
 use waybill_faultfs::{Fault, FaultFileSystem, Operation};
 use waybill_replication::protocol::Action;
 use waybill_replication::{AdminCommand, AdminError, PromoteOptions, Role, State, StoppedNode};
@@ -41,6 +42,8 @@ fn commit_row(cluster: &mut Cluster, index: usize, key: &str) -> Lsn {
 fn lsn_of_a_commit_in_an_unknown_term_is_reported_as_discarded() {
     for is_restarted in [false, true] {
         let mut cluster = create_cluster(2, 1);
+        // A forced promotion can choose a term that it does not know to have a primary.
+        cluster.permit_violations(&[Invariant::SinglePrimary]);
         let common_lsn = commit_row(&mut cluster, PRIMARY, "common");
         let digest = get_digest(&cluster.get_database(PRIMARY));
         cluster.set_reachable(PRIMARY, false);
@@ -115,6 +118,8 @@ fn forced_promotion_keeps_the_frames_of_a_repaired_supporter_that_runs_an_earlie
 #[test]
 fn promotions_that_do_not_know_each_other_share_no_lsn() {
     let mut cluster = create_cluster(1, 0);
+    // A forced promotion can choose a term that it does not know to have a primary.
+    cluster.permit_violations(&[Invariant::SinglePrimary]);
     cluster.set_reachable(PRIMARY, false);
     let first = cluster.run_admin_command(1, FORCE_PROMOTE).unwrap();
     cluster
@@ -124,6 +129,7 @@ fn promotions_that_do_not_know_each_other_share_no_lsn() {
     database.check_lsn_is_in_history(first.lsn).unwrap_err();
 
     let mut cluster = create_cluster(2, 0);
+    cluster.permit_violations(&[Invariant::SinglePrimary]);
     (0..3).for_each(|index| cluster.set_reachable(index, false));
     let [first, second] = [1, 2].map(|index| {
         cluster.run_for(SETTLING_TIME);
@@ -367,6 +373,8 @@ fn survivors_keep_their_last_frames_if_no_election_can_have_replaced_them() {
 #[test]
 fn promotion_shares_no_lsn_with_that_of_a_node_which_is_declared_lost() {
     let mut cluster = create_cluster(1, 0);
+    // A forced promotion can choose a term that it does not know to have a primary.
+    cluster.permit_violations(&[Invariant::SinglePrimary]);
     cluster.crash_node(PRIMARY);
     let first = cluster.run_admin_command(1, FORCE_PROMOTE).unwrap();
     cluster.crash_node(1);

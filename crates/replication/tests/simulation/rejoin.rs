@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use waybill_cluster_driver::Invariant;
 use waybill_faultfs::FaultFileSystem;
 use waybill_replication::State;
 use waybill_wal::{LogPosition, LogScanner, Lsn};
@@ -238,6 +239,8 @@ fn seed_replaces_no_frame_that_arrived_after_the_diverged_ones_were_saved() {
 #[test]
 fn follower_with_inherited_frames_does_not_take_a_relay_of_an_earlier_term_for_a_fork() {
     let mut cluster = create_cluster(2, 1);
+    // The test fakes a quorum for frames that no voter holds.
+    cluster.permit_violations(&[Invariant::NoLoss]);
     let index = cluster.add_machine(FaultFileSystem::with_seed(7), Some(PRIMARY));
     cluster.machines[index].options.declines_vote = true;
     cluster.start_node(index).unwrap();

@@ -370,7 +370,7 @@ fn seed_from_a_replaced_database_ends_without_a_report_of_damage() {
     cluster.commit_rows("a", 10, 100);
     cluster.take_checkpoint(PRIMARY);
     let machine = &cluster.machines[PRIMARY];
-    let (node, now) = (machine.state.clone().unwrap(), machine.get_time());
+    let (node, now) = (machine.get_node().unwrap().clone(), machine.get_time());
     let (mut sender, mut follower) = (Sender::new(node.clone(), now), Channel::for_follower());
     let mut exchange_messages = |request: Message| {
         follower.output.push_message(&request);

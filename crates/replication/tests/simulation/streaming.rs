@@ -249,7 +249,7 @@ fn lag_includes_a_pause_that_stops_all_clocks() {
     cluster.machines[follower].is_frozen = true;
     cluster.commit_rows("missed", 1, 10);
     cluster.run_for(pause_time);
-    cluster.machines[follower].discard_clock_time(pause_time);
+    cluster.machines[follower].clock.discard_time(pause_time);
     assert!(
         cluster.get_status(follower).lag >= pause_time,
         "the lag omits the pause"

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use waybill_cluster_driver::Invariant;
 use waybill_replication::{AdminCommand, AdminError, PromoteOptions, Role, State};
 
 use crate::cluster::{Cluster, PRIMARY};
@@ -326,18 +327,27 @@ fn loss_of_another_voter_ends_no_wait_of_a_pending_rise_for_the_earlier_voter() 
 #[test]
 fn old_primary_is_a_voter_again_once_the_earlier_voter_returns_or_is_lost() {
     for is_lost in [false, true] {
-        let (mut cluster, spare, _) = promote_spare_during_rise();
+        let (mut cluster, spare, enrolled) = promote_spare_during_rise();
+        // While neither can commit, the two depose each other every few seconds.
+        let find_successor = |cluster: &Cluster| {
+            let is_primary = |&index: &usize| cluster.get_status(index).role == Role::Primary;
+            [spare, enrolled].into_iter().find(is_primary)
+        };
         if is_lost {
             cluster.crash_node(ABSENT_VOTER);
             cluster.run_for(SETTLING_TIME);
-            cluster.declare_lost(spare, ABSENT_VOTER);
+        }
+        cluster.wait_until(|cluster| find_successor(cluster).is_some());
+        let successor = find_successor(&cluster).unwrap();
+        if is_lost {
+            cluster.declare_lost(successor, ABSENT_VOTER);
         } else {
             cluster.set_reachable(ABSENT_VOTER, true);
         }
-        assert_eq!(cluster.wait_for_primary(), spare);
+        assert_eq!(cluster.wait_for_primary(), successor);
         let node_id = cluster.get_status(PRIMARY).node_id;
         cluster.wait_until(|cluster| {
-            let membership = cluster.get_status(spare).membership.unwrap();
+            let membership = cluster.get_status(successor).membership.unwrap();
             membership.find_voter(node_id).is_some()
         });
     }
@@ -346,6 +356,8 @@ fn old_primary_is_a_voter_again_once_the_earlier_voter_returns_or_is_lost() {
 #[test]
 fn primary_halts_if_one_of_its_voters_leads_the_same_term() {
     let mut cluster = create_cluster(2, 0);
+    // A forced promotion can choose a term that it does not know to have a primary.
+    cluster.permit_violations(&[Invariant::SinglePrimary]);
     cluster.set_reachable(2, false);
     let options = PromoteOptions {
         accepts_data_loss: true,

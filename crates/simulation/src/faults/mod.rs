@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use waybill_cluster_driver::{Slowdown, StreamFault};
 use waybill_faultfs::{FaultFileSystem, Operation};
 
 use crate::bit_flips::choose_bit;
-use crate::network::StreamFault;
-use crate::world::{Slowdown, World};
+use crate::world::World;
 use crate::{Cluster, CrashKind, DiskFault, NodeIndex, Result};
 use disks::Backup;
 

@@ -3,7 +3,6 @@
 mod observer;
 mod preemption;
 mod process;
-mod supervisor_driver;
 
 use std::collections::VecDeque;
 use std::io::ErrorKind;
@@ -12,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
+use waybill_cluster_driver::Slowdown;
 use waybill_engine::Database;
 use waybill_faultfs::{Fault, FaultFileSystem, Operation};
 use waybill_replication::protocol::MemberState;
@@ -25,7 +25,7 @@ use crate::model::Model;
 use crate::reads::ReadFailure;
 use crate::settings::DATA_DIRECTORY;
 use crate::violation::{ensure, violation};
-use crate::world::{Slowdown, World};
+use crate::world::World;
 use crate::{NodeIndex, Result};
 pub(crate) use observer::Progress;
 use observer::{Observer, check_witness};
@@ -118,7 +118,9 @@ impl Machine {
     }
 
     pub fn get_node(&self) -> Option<&Arc<NodeState>> {
-        self.running.as_ref().map(|(process, _)| &process.node)
+        self.running
+            .as_ref()
+            .map(|(process, _)| &process.driver.node)
     }
 
     /// Returns when the running process has started.
@@ -132,12 +134,17 @@ impl Machine {
 
     pub fn get_status(&self) -> Option<NodeStatus> {
         let (process, _) = self.running.as_ref()?;
-        Some(process.node.get_status(process.get_time()))
+        Some(process.driver.get_status())
     }
 
     pub fn describe_member(&self) -> Option<MemberState> {
         let (process, _) = self.running.as_ref()?;
-        Some(process.node.describe_member(process.get_time()))
+        Some(
+            process
+                .driver
+                .node
+                .describe_member(process.driver.get_time()),
+        )
     }
 
     pub fn inject_fault(&mut self, fault: DiskFault) {
@@ -163,7 +170,11 @@ impl Machine {
         let Some((process, _)) = &self.running else {
             return Ok(());
         };
-        if !process.node.start_handover(process.get_time()) {
+        if !process
+            .driver
+            .node
+            .start_handover(process.driver.get_time())
+        {
             return self.crash(world, CrashKind::Kill);
         }
         world.record_event(
@@ -316,7 +327,7 @@ impl Machine {
         world.record_value(self.disk.get_step_count());
         while !self.has_reached_crash_point() {
             let (process, observer) = self.running.as_mut().expect("the process has taken a step");
-            let node = &process.node;
+            let node = &process.driver.node;
             if self.must_refuse_service {
                 ensure!(
                     node.get_readable().is_err(),
@@ -349,9 +360,14 @@ impl Machine {
             });
             match result {
                 Ok(()) => {
+                    let status = process.driver.get_status();
+                    world.history.record_node(self.index, node, &status);
+                    if let Some(violation) = world.history.list_violations().next() {
+                        return Err(violation.into());
+                    }
                     return observer.check_status(
                         world,
-                        &node.get_status(process.get_time()),
+                        &status,
                         node.get_readable().is_ok(),
                         &mut self.progress,
                     );

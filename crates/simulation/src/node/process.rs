@@ -1,22 +1,21 @@
 //! One run of a node's process. Each of its threads is a task, and one step runs one task once.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
-use waybill_engine::{Clock, Database, Stage, StepResult};
-use waybill_replication::{NodeError, NodeState, Sender, SenderStep, StageDriver};
-use waybill_store::IoMode;
+use waybill_cluster_driver::NodeDriver;
+use waybill_engine::{Database, Stage, StepResult};
+use waybill_replication::{NodeError, NodeState};
 use waybill_vfs::{SharedFileSystem, StorageError};
 
 use super::preemption::Preemptor;
-use super::supervisor_driver::SupervisorDriver;
-use crate::network::Socket;
 use crate::reads::ReadFailure;
 use crate::world::World;
 use crate::{NodeIndex, Violation};
+
+const CALL_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// A thread of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,11 +60,6 @@ const TASKS: [(Task, u64); 17] = [
     (Task::Reader, 8),
 ];
 
-enum Phase {
-    Recovery,
-    Supervisor(Box<SupervisorDriver>),
-}
-
 /// A failed step.
 pub enum StepError {
     /// The process must exit.
@@ -87,12 +81,9 @@ impl From<ReadFailure> for StepError {
 
 /// The production state machines of a node.
 pub struct Process {
-    pub node: Arc<NodeState>,
+    pub driver: NodeDriver,
     index: NodeIndex,
-    clock: Arc<dyn Clock>,
     preemptor: Preemptor,
-    phase: Phase,
-    senders: Vec<(Sender, Socket)>,
     /// Differs for each process, so that each queue between two tasks grows long in some of them.
     task_weights: WeightedIndex<u64>,
     /// When a slow disk has finished the last step that wrote to it.
@@ -107,30 +98,23 @@ impl Process {
     ) -> Result<Self, NodeError> {
         let (options, clock) = (world.settings.get_node_options(index), world.create_clock());
         let preemptor = Preemptor::default();
-        let node = NodeState::open(
+        let mut driver = NodeDriver::open(
+            index,
             preemptor.wrap_file_system(file_system),
             options,
-            clock.clone(),
-            StageDriver::Caller,
+            clock,
             world.random.random(),
+            &mut world.network,
         )?;
-        world.network.start_listening(index);
+        driver.call_timeout = CALL_TIMEOUT;
         let weights = TASKS.map(|(_, limit)| world.choose_size((limit / 16).max(1)..limit));
         Ok(Self {
-            node,
+            driver,
             index,
-            clock,
             preemptor,
-            phase: Phase::Recovery,
-            senders: Vec::new(),
             task_weights: WeightedIndex::new(weights).expect("all weights are positive"),
             disk_busy_until: Duration::ZERO,
         })
-    }
-
-    /// Returns the time on the clock of the node.
-    pub fn get_time(&self) -> Duration {
-        self.clock.get_monotonic_time()
     }
 
     /// Runs one step of a random task, during which other stages may run. `run_reader` is the step
@@ -152,22 +136,24 @@ impl Process {
         let may_commit =
             world.settings.failover.is_some() && matches!(task, Task::Supervisor | Task::Senders);
         if world.choose_one_in(4)
-            && !matches!(self.phase, Phase::Recovery)
+            && self.driver.is_recovered()
             && !may_commit
             && disk_latency.is_zero()
         {
-            self.preemptor.enable(&self.node, task, &mut world.random);
+            self.preemptor
+                .enable(&self.driver.node, task, &mut world.random);
         }
-        let result = match (task, &mut self.phase) {
-            (Task::Stage(stage), _) => self.run_stage_and_check_wake_up(stage),
-            (Task::Supervisor, _) => self
+        let result = match task {
+            Task::Stage(stage) => self.run_stage_and_check_wake_up(stage),
+            Task::Supervisor => self
                 .run_supervisor(world)
                 .map(|()| true)
                 .map_err(StepError::Fatal),
-            (Task::SeedJob, Phase::Supervisor(driver)) => Ok(driver.run_job(world)),
-            (Task::SeedJob, _) => Ok(false),
-            (Task::Senders, _) => Ok(self.run_senders(world)),
-            (Task::Reader, _) => match self.node.get_readable() {
+            Task::SeedJob => Ok((self.driver).run_job(|count| world.random.random_range(0..count))),
+            Task::Senders => Ok(world.run_on_network(|environment| {
+                (self.driver).run_senders(environment, |_, random| !random.random_ratio(1, 4))
+            })),
+            Task::Reader => match self.driver.node.get_readable() {
                 Ok(database) => run_reader(world, &database)
                     .map(|()| false)
                     .map_err(StepError::from),
@@ -202,9 +188,9 @@ impl Process {
     }
 
     fn run_stage_and_check_wake_up(&self, stage: Stage) -> Result<bool, StepError> {
-        let database = self.node.get_database();
+        let database = self.driver.node.get_database();
         let was_idle = database.is_some_and(|database| database.is_stage_idle(stage));
-        let result = run_stage(&self.node, stage)?;
+        let result = run_stage(&self.driver.node, stage)?;
         assert!(
             !(was_idle && result.has_taken_input),
             "node {} gave input to stage {stage:?} without waking it",
@@ -213,46 +199,21 @@ impl Process {
         Ok(result.has_worked)
     }
 
+    /// Recovers, or handles one event and polls the supervisor until it waits.
     fn run_supervisor(&mut self, world: &mut World) -> Result<(), NodeError> {
-        let now = self.get_time();
-        match &mut self.phase {
-            Phase::Recovery => {
-                self.node.recover()?;
-                self.phase = Phase::Supervisor(Box::new(SupervisorDriver::new(
-                    self.index,
-                    self.node.clone(),
-                    now,
-                )));
-            }
-            Phase::Supervisor(driver) => driver.run_step(world, now)?,
+        let driver = &mut self.driver;
+        if !driver.is_recovered() {
+            return driver.recover();
         }
-        Ok(())
-    }
-
-    /// Output is sent in the step after the poll that queued it, so a crash in that poll loses it.
-    fn run_senders(&mut self, world: &mut World) -> bool {
-        let now = self.get_time();
-        while let Some(socket) = world.network.accept(self.index) {
-            self.senders
-                .push((Sender::new(self.node.clone(), now), socket));
-        }
-        self.senders.retain_mut(|(sender, socket)| {
-            if world.choose_one_in(4) {
-                return true;
+        world.run_on_network(|environment| {
+            if !driver.finish_job() && !driver.advance_calls(environment) {
+                driver.send_stream(environment);
+                if driver.can_receive() {
+                    driver.receive_stream(usize::MAX, environment);
+                }
             }
-            if socket.transfer(&mut sender.channel, true, world).is_err() {
-                return false;
-            }
-            let step = match sender.poll(now, IoMode::CacheOnly) {
-                SenderStep::AccessDisk => sender.poll(now, IoMode::Blocking),
-                step => step,
-            };
-            if step == SenderStep::Close {
-                socket.send(&mut sender.channel, world);
-            }
-            step != SenderStep::Close
-        });
-        !self.senders.is_empty()
+            driver.poll_supervisor(environment)
+        })
     }
 }
 

@@ -1,0 +1,56 @@
+//! The time of a cluster, and the clocks of its machines.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use waybill_engine::Clock;
+
+/// The time since the start of a cluster, in whole microseconds. Clones share it.
+#[derive(Clone, Default)]
+pub struct VirtualTime(Arc<AtomicU64>);
+
+impl VirtualTime {
+    /// Returns the elapsed time. No node sees this value.
+    pub fn get_time(&self) -> Duration {
+        Duration::from_micros(self.0.load(Relaxed))
+    }
+
+    /// Advances all clocks by `duration`.
+    pub fn advance_time(&self, duration: Duration) {
+        self.0.fetch_add(duration.as_micros() as u64, Relaxed);
+    }
+
+    /// Returns a clock that shows `origin` plus the elapsed time.
+    pub fn create_clock(&self, origin: Duration) -> Arc<NodeClock> {
+        Arc::new(NodeClock {
+            elapsed: self.clone(),
+            discarded: Self::default(),
+            origin,
+        })
+    }
+}
+
+/// The clock of one machine.
+pub struct NodeClock {
+    elapsed: VirtualTime,
+    discarded: VirtualTime,
+    origin: Duration,
+}
+
+impl NodeClock {
+    /// Makes the clock miss the last `duration`.
+    pub fn discard_time(&self, duration: Duration) {
+        self.discarded.advance_time(duration);
+    }
+}
+
+impl Clock for NodeClock {
+    fn get_monotonic_time(&self) -> Duration {
+        self.origin + self.elapsed.get_time() - self.discarded.get_time()
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        self.get_monotonic_time()
+    }
+}
