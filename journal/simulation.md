@@ -38,6 +38,19 @@ it on. Nesting needs one rule instead: no flush or compaction inside a manifest 
 **Each seed has its own mix.** Sizes, fault weights and each process's task weights are drawn
 log-uniformly, so some runs starve the flush, some have no network fault, and most segments are tiny.
 
+**One driver for two schedulers.** The directed tests of `crates/replication` had their own clock, connections and loop around the supervisor, and
+checked only what each test asserted. `crates/cluster-driver` now has that code once, and a `History` that checks the four invariants of failover in both.
+
+| Option | Why not, or why |
+|---|---|
+| Run the directed tests on the random scheduler | They assert durations and byte offsets, and stop a node between two messages. All 292 would have needed new set-ups. |
+| Export the fixed scheduler from `crates/simulation` | A change of the protocol would break the directed tests until the model of waits compiled again. |
+| Share the network, the process and the invariants, and keep two small schedulers | Built. Each random seed kept its steps, and 291 directed tests passed as they were. |
+
+The other test had passed by seven ticks: two nodes that could not commit deposed each other every 3 s, and it named the one that happened to lead.
+`History` names a frame by its epoch's id and its LSN, so it needs no model of the rows and allows a history that forks. It found a violation in nine directed tests.
+All were known: five lose commits by a fault that no node can detect, or fake a quorum, and in four a forced promotion shares its term. Each now declares that.
+
 ## Results
 
 Release builds with debug assertions and overflow checks, on a shared 32-core VM. A seed took 0.15 to
@@ -142,7 +155,7 @@ Three more errors of the simulation made six seeds fail at 2af8bbd and 155c122. 
 - **The operator added every node at once** after a restart with too few voters (`old-disks` 3300012875). The command for an existing voter could not commit, and kept the primary busy for the others. It now adds only the removed ones. In the product, such a redundant `member add` still delays other changes by 5 s.
 
 **One violation was not reproduced.** In a sweep at 66a8b10, `failover` 2802000237 had the message of the second error. The same binary passed that seed in eight runs alone
-and in two sweeps of its neighbours, so something outside the seed can change a run; we did not find what.
+and in two sweeps of its neighbours, so something outside the seed could change a run. It was [an address in the row cache](bug-simulation-depends-on-addresses.md).
 
 Two seeds of `old-disks` led to the last two rows. Both are historical, and `waits/tests.rs` has their histories.
 

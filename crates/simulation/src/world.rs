@@ -119,7 +119,9 @@ impl World {
     /// Runs `step` of a node on the network, and records the stream faults that it meets.
     pub fn run_on_network<T>(&mut self, step: impl FnOnce(&mut Environment<'_>) -> T) -> T {
         let resolve_address = |address: &str| {
-            (self.settings.resolve_address(address)).ok_or(io::ErrorKind::ConnectionRefused.into())
+            (self.settings.resolve_address(address)).ok_or_else(|| {
+                io::Error::new(io::ErrorKind::ConnectionRefused, "no node has this address")
+            })
         };
         let output = step(&mut Environment {
             network: &mut self.network,
