@@ -220,10 +220,10 @@ impl EpochTree {
         let (record, later) = (&self.records[epoch_index], &self.records[later_index]);
         let lsn = record.exposed_lsn;
         let last_commit = LogEnd { epoch_index, lsn };
-        if !(record.has_exposed_frames() && later.has_accepted_writes)
-            || !self.is_later(later_index, epoch_index)
-            || self.is_ancestor(last_commit, later_index)
-        {
+        let must_follow = record.has_exposed_frames()
+            && later.has_accepted_writes
+            && self.is_later(later_index, epoch_index);
+        if !must_follow || self.is_ancestor(last_commit, later_index) {
             return;
         }
         let is_given_up = (self.list_ends(later.previous).map(|end| end.epoch_index))
