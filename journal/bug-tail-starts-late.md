@@ -42,3 +42,15 @@ The tests are `tail_prints_what_commits_while_its_only_listed_node_is_silent`, w
 A tester showed that the search stopped at an LSN jump, and waited for a dead node to confirm that the log was truncated. It now continues
 behind a jump, and stays within the retained log (`tail_finds_the_commits_since_its_launch_before_a_jump`).
 Without that fix, `tail_does_not_search_truncated_log_beside_a_dead_node` fails with the warning of the search's timeout.
+
+## The search is deleted
+
+Each fix above narrowed the window and left an expected failure, because "since the launch" relates two machines' clocks. A review by a model counted 330 lines for it,
+and a lock for each replayed commit. No caller can use that promise exactly either: a script knows only that it has started a process.
+
+`tail` now promises what it prints. N is the applied LSN of the first node that proves to be current, by the same check that `export` uses. Kafka's `latest` and a watch
+of etcd without a revision also begin when the server answers. The search, `recent_commits.rs` and four fields of `INFO` are gone, with the tests of the search.
+
+The first fix stays in a simpler form: the answers of the discovery count for that check, so a silent node does not move the start by 5 s. The discovery no longer runs in rounds,
+in which a silent listed node also delayed the request to the primary. A lagging follower no longer adds earlier commits
+(`tail_takes_its_start_from_a_current_node_whatever_the_clocks_say`).

@@ -74,26 +74,12 @@ pub fn list_info_fields(
     fields.extend(
         database_fields
             .into_iter()
-            .chain(database.as_deref().into_iter().flat_map(list_time_fields))
             .chain(server_fields)
             .chain(backup_fields)
             .chain(certificate_field)
             .map(|(name, value)| (name.to_owned(), value.to_string())),
     );
     fields
-}
-
-/// `waybill tail` relates its launch to the commits with these. Unknown values are omitted.
-fn list_time_fields(database: &Database) -> impl Iterator<Item = (&'static str, u64)> {
-    let (truncated_lsn, truncated_time_us) = database.find_truncated_commit().unzip();
-    let open_ms = database.get_open_duration().as_millis() as u64;
-    let fields = [
-        ("primary_time_us", database.estimate_primary_time_us()),
-        ("truncated_commit_lsn", truncated_lsn),
-        ("truncated_commit_time_us", truncated_time_us),
-        ("database_open_ms", Some(open_ms)),
-    ];
-    (fields.into_iter()).filter_map(|(name, value)| Some((name, value?)))
 }
 
 /// All values are 0 while the database is not open.

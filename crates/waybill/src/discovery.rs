@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use clap::Args;
-use futures_util::future::join_all;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tokio::sync::watch;
 use waybill_backup::Sources;
 use waybill_bench::Topology;
@@ -49,7 +50,7 @@ pub struct CredentialOptions {
 pub struct DiscoveredNode {
     pub address: String,
     pub info: Result<Info>,
-    pub answer_time: Instant,
+    pub request_time: Instant,
 }
 
 impl DiscoveredNode {
@@ -91,35 +92,44 @@ impl AddressOptions {
         mut candidates: Vec<String>,
         connector: &Connector,
     ) -> Vec<DiscoveredNode> {
-        let mut nodes = Vec::new();
-        let (mut known_addresses, mut known_ids) = (HashSet::new(), HashSet::new());
-        while !candidates.is_empty() {
-            let mut addresses = std::mem::take(&mut candidates);
-            addresses.retain(|address| known_addresses.insert(address.clone()));
-            let answers = join_all(
-                addresses
-                    .iter()
-                    .map(async |address| (fetch_info(address, connector).await, Instant::now())),
-            )
-            .await;
-            for (address, (info, answer_time)) in addresses.into_iter().zip(answers) {
-                if let Ok(info) = &info {
-                    // One node can have several addresses, such as a name and a number. Its
-                    // `node_id` would not do: a copy of the primary's directory has the same one.
-                    if !known_ids.insert(info.get("run_id").unwrap_or(&address).to_owned()) {
-                        continue;
-                    }
-                    if !self.no_discovery {
-                        candidates.extend(get_peer_addresses(info).map(str::to_owned));
-                    }
-                }
-                nodes.push(DiscoveredNode {
+        let (mut known_addresses, mut answers) = (HashSet::new(), Vec::new());
+        let fetch_node = async |index: usize, address: String| {
+            let request_time = Instant::now();
+            let info = fetch_info(&address, connector).await;
+            (
+                index,
+                DiscoveredNode {
                     address,
                     info,
-                    answer_time,
-                });
+                    request_time,
+                },
+            )
+        };
+        // A silent node delays no request to another.
+        let mut requests = FuturesUnordered::new();
+        loop {
+            for address in candidates.drain(..) {
+                if known_addresses.insert(address.clone()) {
+                    requests.push(fetch_node(known_addresses.len(), address));
+                }
             }
+            let Some((index, node)) = requests.next().await else {
+                break;
+            };
+            if let (Ok(info), false) = (&node.info, self.no_discovery) {
+                candidates.extend(get_peer_addresses(info).map(str::to_owned));
+            }
+            answers.push((index, node));
         }
+        answers.sort_by_key(|(index, _)| *index);
+        // One node can have several addresses, such as a name and a number. Its `node_id` would not
+        // do: a copy of the primary's directory has the same one.
+        let mut run_ids = HashSet::new();
+        let mut nodes = Vec::from_iter(answers.into_iter().map(|(_, node)| node));
+        nodes.retain(|node| {
+            let run_id = node.info.as_ref().ok().and_then(|info| info.get("run_id"));
+            run_id.is_none_or(|id| run_ids.insert(id.to_owned()))
+        });
         nodes.sort_by_key(|node| {
             let is_primary = node.info.as_ref().is_ok_and(Info::is_primary);
             (!is_primary, node.address.clone())

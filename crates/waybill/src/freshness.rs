@@ -15,8 +15,6 @@ use crate::request::fetch_info;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Long enough for an election.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
-/// The answers within this time of the first one show where the log ended at the start.
-const INITIAL_ANSWER_PERIOD: Duration = Duration::from_millis(50);
 /// Exceeds every `lag_ms`, also that of a follower that has never reached its upstream.
 const UNLIMITED_LAG: Duration = Duration::from_secs(u32::MAX as u64);
 
@@ -30,26 +28,10 @@ pub struct ReaderOptions {
     allow_stale: bool,
 }
 
-/// What the serving nodes reported during discovery.
-pub struct InitialState {
-    pub connector: Connector,
-    /// The LSN of the first answers, unless none of them is from a node that serves a recent state.
-    pub lsn: Option<u64>,
-    /// The first LSN that any node retains.
-    pub first_retained_lsn: u64,
-    pub serving_addresses: Vec<String>,
-    /// The primary of the newest term, if it serves.
-    pub primary_address: Option<String>,
-}
-
 impl ReaderOptions {
-    /// Returns a client whose session reflects every commit acknowledged before this call.
+    /// Returns a client whose session reflects every commit acknowledged before this call. Its
+    /// session LSN is that of the first node which has shown this.
     pub async fn connect_client(&self) -> Result<Client> {
-        Ok(self.connect_with_initial_state().await?.0)
-    }
-
-    /// As [`Self::connect_client`], which can take seconds.
-    pub async fn connect_with_initial_state(&self) -> Result<(Client, InitialState)> {
         let start_time = Instant::now();
         let connector = self.nodes.load_connector()?;
         let nodes = self.nodes.discover_database(&connector).await?;
@@ -63,8 +45,6 @@ impl ReaderOptions {
             });
             bail!(Vec::from_iter(reasons).join("; "));
         };
-
-        let initial_state = find_initial_state(&connector, &nodes, newest_info.get_log_term());
 
         let min_lsn;
         if self.allow_stale {
@@ -80,7 +60,10 @@ impl ReaderOptions {
                 newest_info,
                 start_time,
             };
-            let (address, lsn) = check.find_current_node(candidates).await?;
+            let (address, lsn) = match check.find_current_answer(&nodes) {
+                Some(answer) => answer,
+                None => check.find_current_node(candidates).await?,
+            };
             min_lsn = lsn;
             if !addresses.contains(&address) {
                 addresses.push(address);
@@ -96,7 +79,7 @@ impl ReaderOptions {
         }
         let client = Client::connect_with_options(addresses, options).await?;
         client.observe_lsn(min_lsn);
-        Ok((client, initial_state))
+        Ok(client)
     }
 }
 
@@ -112,37 +95,6 @@ fn get_lag(info: &Info) -> Duration {
     Duration::from_millis(info.get_u64("lag_ms").unwrap_or(u64::MAX))
 }
 
-fn find_initial_state(
-    connector: &Connector,
-    nodes: &[DiscoveredNode],
-    newest_term: u64,
-) -> InitialState {
-    let answers = (nodes.iter()).filter_map(|node| Some((&node.address, node.info.as_ref().ok()?)));
-    let serving = answers.filter(|(_, info)| info.is_serving());
-    let retained_lsns =
-        (serving.clone()).filter_map(|(_, info)| info.get_u64("first_retained_lsn"));
-    let primary =
-        (serving.clone()).find(|(_, info)| info.is_primary() && info.get_log_term() == newest_term);
-    InitialState {
-        connector: connector.clone(),
-        lsn: find_initial_lsn(nodes),
-        first_retained_lsn: retained_lsns.min().unwrap_or(0),
-        serving_addresses: serving.map(|(address, _)| address.clone()).collect(),
-        primary_address: primary.map(|(address, _)| address.clone()),
-    }
-}
-
-fn find_initial_lsn(nodes: &[DiscoveredNode]) -> Option<u64> {
-    let answers = nodes.iter().filter_map(|node| {
-        let info = node.info.as_ref().ok()?;
-        let is_recent = info.is_serving() && get_lag(info) <= CONFIRMATION_TIMEOUT;
-        is_recent.then(|| (node.answer_time, get_position(info)))
-    });
-    let (first_time, _) = answers.clone().min()?;
-    let initial = answers.filter(|(time, _)| *time <= first_time + INITIAL_ANSWER_PERIOD);
-    Some(initial.map(|(_, position)| position).max()?.1)
-}
-
 /// A node whose `lag_ms` is n has applied every commit acknowledged more than n ms ago. A node
 /// that is cut off never gets its lag below the time since `start_time`, as both grow alike.
 struct CurrencyCheck<'a> {
@@ -153,6 +105,16 @@ struct CurrencyCheck<'a> {
 }
 
 impl CurrencyCheck<'_> {
+    /// As [`Self::find_current_node`], among the answers of the discovery. That can have waited
+    /// seconds for a silent node since.
+    fn find_current_answer(&self, nodes: &[DiscoveredNode]) -> Option<(String, u64)> {
+        let answers = nodes.iter().filter_map(|node| {
+            let lsn = self.check_answer(&node.address, node.info.as_ref().ok()?, node.request_time);
+            Some((lsn.ok()?, node.address.clone()))
+        });
+        answers.min().map(|(lsn, address)| (address, lsn))
+    }
+
     /// Returns the address and the applied LSN of the first node that proves to be current.
     async fn find_current_node(
         &self,
@@ -187,15 +149,24 @@ impl CurrencyCheck<'_> {
     }
 
     async fn check_node(&self, address: &str) -> Result<u64> {
-        let elapsed = self.start_time.elapsed();
-        let info = fetch_info(address, self.connector).await?;
-        if !info.is_serving() || get_position(&info).0 < get_position(self.newest_info).0 {
+        let request_time = Instant::now();
+        self.check_answer(
+            address,
+            &fetch_info(address, self.connector).await?,
+            request_time,
+        )
+    }
+
+    /// Returns the applied LSN if `info` shows that the node is current.
+    fn check_answer(&self, address: &str, info: &Info, request_time: Instant) -> Result<u64> {
+        let elapsed = request_time - self.start_time;
+        if !info.is_serving() || get_position(info).0 < get_position(self.newest_info).0 {
             bail!("{address} is not serving in the newest term");
         }
         if info.get("database_id") != self.newest_info.get("database_id") {
             bail!("{address} holds another database");
         }
-        let lag = get_lag(&info);
+        let lag = get_lag(info);
         if lag > elapsed && info.is_primary() {
             bail!(
                 "{address} may have been replaced, as too few voters have answered it for {lag:?}"

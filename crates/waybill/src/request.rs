@@ -1,6 +1,6 @@
 //! Requests to one node, each on a new connection and never resent.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use waybill_client::{Command, Connection, Connector, Info, Value};
@@ -11,16 +11,6 @@ const CLUSTER_COMMAND_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub async fn fetch_info(address: &str, connector: &Connector) -> Result<Info> {
     Ok(run_request(address, connector, INFO_TIMEOUT, Connection::get_info).await??)
-}
-
-/// As [`fetch_info`]. Also returns when the request was sent, on a connection that has answered before.
-pub async fn fetch_timed_info(address: &str, connector: &Connector) -> Result<(Info, Instant)> {
-    let fetch = async |connection: &Connection| {
-        connection.get_info().await?;
-        let request_time = Instant::now();
-        Ok((connection.get_info().await?, request_time))
-    };
-    Ok(run_request(address, connector, 2 * INFO_TIMEOUT, fetch).await??)
 }
 
 /// Sends a `CLUSTER.*` command.

@@ -33,7 +33,7 @@ use self::publish::ReplayedSteps;
 pub(crate) use self::role::Role;
 use crate::commit::{Completion, LoadRequest, PrefetchPins, ReadSetBudget, Sequencer, Submission};
 use crate::quorum_gate::QuorumGate;
-use crate::replay::{ImportStager, RecentCommits, Replayer};
+use crate::replay::{ImportStager, Replayer};
 use crate::runtime::overlap::OverlapPolicy;
 use crate::{Database, DatabaseOptions};
 
@@ -75,7 +75,6 @@ pub(crate) struct Pipeline {
     pub prefetch_pins: PrefetchPins,
     pub read_set_budget: Arc<ReadSetBudget>,
     pub import_stager: Arc<ImportStager>,
-    pub recent_commits: Arc<Mutex<RecentCommits>>,
     /// The length of all frames appended since the start, and of those that are not yet applied.
     appended_bytes: AtomicU64,
     unapplied_bytes: AtomicU64,
@@ -110,7 +109,6 @@ impl Pipeline {
             writer: Mutex::new(log.writer),
             witness: Mutex::new((log.witness, Duration::ZERO)),
             import_stager: replayer.get_import_stager().clone(),
-            recent_commits: replayer.get_recent_commits().clone(),
             applier: Mutex::new(Applier::new(replayer)),
             replayed: Mutex::default(),
             submissions: Mutex::default(),

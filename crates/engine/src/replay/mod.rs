@@ -10,14 +10,12 @@
 mod chain;
 mod commit_times;
 mod imports;
-mod recent_commits;
 mod state;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use waybill_store::{KeyPrefix, Publication, RowWrite, StoreWriter, TableOptions};
 use waybill_vfs::StorageError;
 use waybill_wal::{Frame, FrameBatch, LogPosition, Lsn};
@@ -34,7 +32,6 @@ use chain::{Chain, LargeCommit};
 pub use commit_times::CommitTimes;
 use imports::Chunk;
 pub use imports::{ImportStager, MAX_STAGING_BACKLOG_BYTES};
-pub use recent_commits::RecentCommits;
 pub use state::{CheckpointMetadata, CommitIdExpiry, Epoch, ReplayState};
 
 /// Only sizes a buffer.
@@ -100,7 +97,6 @@ pub struct Replayer {
     /// The replayed frames of each open import. `stager` has their rows.
     imports: BTreeMap<Lsn, Chain>,
     stager: Arc<ImportStager>,
-    recent_commits: Arc<Mutex<RecentCommits>>,
     large_commit: Option<LargeCommit>,
     bytes_since_checkpoint: u64,
     /// Names the log in errors.
@@ -123,7 +119,6 @@ impl Replayer {
             position: metadata.replay_after,
             checkpoint_imports: metadata.open_imports,
             imports: BTreeMap::new(),
-            recent_commits: Arc::default(),
             large_commit: None,
             bytes_since_checkpoint: 0,
             log_directory,
@@ -136,10 +131,6 @@ impl Replayer {
 
     pub fn get_import_stager(&self) -> &Arc<ImportStager> {
         &self.stager
-    }
-
-    pub fn get_recent_commits(&self) -> &Arc<Mutex<RecentCommits>> {
-        &self.recent_commits
     }
 
     /// Applies frames of `batches` invisibly, until they have taken `budget_bytes` of memory. After an
@@ -397,8 +388,6 @@ impl Replayer {
         self.state.commit_ids.record_commit(header.uptime_ms, lsn);
         let oldest_import = self.imports.keys().next().copied();
         (self.state.commit_times).record_commit(header.uptime_ms, oldest_import.unwrap_or(lsn + 1));
-        let first_lsn = header.get_first_lsn(lsn);
-        (self.recent_commits.lock()).record_commit(first_lsn, lsn, header.unix_time_us);
         self.state.commit_lsn = lsn;
         Ok(())
     }

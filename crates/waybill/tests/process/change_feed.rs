@@ -508,175 +508,7 @@ fn tail_prints_what_commits_while_it_waits_for_a_silent_node() {
 }
 
 #[test]
-fn tail_prints_what_commits_while_its_only_listed_node_is_silent() {
-    let primary = Node::create_primary("");
-    let follower = Node::create_follower(&primary.address);
-    // The first request reaches a follower only after the commit.
-    wait_until("tail gets its first answer", || {
-        check_delayed_tail(&follower.address, || {
-            let lsn = primary.connect().execute_for_number("COMMIT - PUT t a 0");
-            follower.assert_same_data(&primary);
-            vec![lsn]
-        })
-    });
-}
-
-/// Holds back the first request of `tail --once` for `address` while `commit` runs. Returns the
-/// results of both, or `None` if that request has timed out meanwhile.
-fn run_delayed_tail<T>(address: &str, commit: impl FnOnce() -> T) -> Option<(Output, T)> {
-    run_delayed_command("tail --once", address, Duration::ZERO, commit)
-}
-
-/// As [`run_delayed_tail`] for `command`. Each connection also waits for `connection_delay`.
-fn run_delayed_command<T>(
-    command: &'static str,
-    address: &str,
-    connection_delay: Duration,
-    commit: impl FnOnce() -> T,
-) -> Option<(Output, T)> {
-    let listener = TcpListener::bind(generate_listen_address()).unwrap();
-    let listed_address = listener.local_addr().unwrap().to_string();
-    let tail = std::thread::spawn(move || run_on_nodes(command, &listed_address));
-    let (first_client, _) = listener.accept().unwrap();
-    let expected = commit();
-    let address = address.to_owned();
-    std::thread::spawn(move || {
-        for client in std::iter::once(first_client).chain(listener.incoming().flatten()) {
-            let server = std::net::TcpStream::connect(&address).unwrap();
-            for pair in [[&client, &server], [&server, &client]] {
-                let [mut source, mut sink] = pair.map(|stream| stream.try_clone().unwrap());
-                std::thread::spawn(move || {
-                    std::thread::sleep(connection_delay);
-                    let _ = std::io::copy(&mut source, &mut sink);
-                    sink.shutdown(std::net::Shutdown::Both)
-                });
-            }
-        }
-    });
-    let output = tail.join().unwrap();
-    let is_timeout = output.status == Some(1) && output.stderr.contains("did not answer within");
-    (!is_timeout).then_some((output, expected))
-}
-
-/// Checks that [`run_delayed_tail`] prints the LSNs which `commit` returns. Returns `false` after a
-/// timeout.
-fn check_delayed_tail(address: &str, commit: impl FnOnce() -> Vec<u64>) -> bool {
-    let Some((output, expected)) = run_delayed_tail(address, commit) else {
-        return false;
-    };
-    let lines = output.expect_status(0).parse_json_lines();
-    let lsns = lines.iter().map(|line| line["lsn"].as_u64().unwrap());
-    let lsns = Vec::from_iter(lsns);
-    assert!(expected.ends_with(&lsns), "{lsns:?}, expected {expected:?}");
-    assert_eq!(lsns, expected, "tail has started elsewhere");
-    true
-}
-
-#[test]
-fn tail_starts_between_the_commits_before_and_after_its_launch() {
-    let primary = Node::create_primary("");
-    let mut connection = primary.connect();
-    let mut commit_rows = |count: usize| {
-        let lsns = (0..count).map(|_| connection.execute_for_number("COMMIT - PUT t a 0"));
-        Vec::from_iter(lsns)
-    };
-    commit_rows(20);
-    for count in [1, 2, 13, 0] {
-        wait_until("tail gets its first answer", || {
-            check_delayed_tail(&primary.address, || commit_rows(count))
-        });
-    }
-}
-
-#[test]
-fn tail_finds_the_commits_since_its_launch_before_a_jump() {
-    wait_until("tail gets its first answer", || {
-        let mut primary = Node::create_primary("");
-        let follower = Node::create_follower(&primary.address);
-        check_delayed_tail(&follower.address, || {
-            let first_lsn = primary.connect().execute_for_number("COMMIT - PUT t a 0");
-            follower.assert_same_data(&primary);
-            primary.kill();
-            let mut connection = follower.connect();
-            wait_until("the follower is promoted", || {
-                connection.execute("CLUSTER.PROMOTE ACCEPTLOSS NOMAJORITY");
-                connection.get_info("role") == "primary"
-            });
-            follower.wait_for_info("state", "serving");
-            vec![
-                first_lsn,
-                connection.execute_for_number("COMMIT - PUT t b 0"),
-            ]
-        })
-    });
-}
-
-#[test]
-fn tail_finds_the_commits_since_its_launch_although_its_clock_is_ahead() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut primary = Node::create_primary("");
-    primary.kill();
-    let offset_path = preload_clock_library(&mut primary, &directory);
-    overwrite_bytes(&offset_path, 0, &(-3600_i64).to_ne_bytes());
-    primary.start();
-    let mut connection = primary.connect();
-    wait_until("tail gets its first answer", || {
-        check_delayed_tail(&primary.address, || {
-            vec![connection.execute_for_number("COMMIT - PUT t a 0")]
-        })
-    });
-}
-
-#[test]
-#[should_panic(expected = "tail has started elsewhere")]
-fn tail_finds_the_commits_since_its_launch_although_a_clock_that_is_behind_steps_back() {
-    wait_until("tail gets its first answer", || {
-        let directory = tempfile::tempdir().unwrap();
-        let mut primary = Node::create_primary("");
-        primary.kill();
-        let offset_path = preload_clock_library(&mut primary, &directory);
-        overwrite_bytes(&offset_path, 0, &(-3600_i64).to_ne_bytes());
-        primary.start();
-        let mut connection = primary.connect();
-        check_delayed_tail(&primary.address, || {
-            let lsn = connection.execute_for_number("COMMIT - PUT t a 0");
-            overwrite_bytes(&offset_path, 0, &(-7200_i64).to_ne_bytes());
-            vec![lsn]
-        })
-    });
-}
-
-#[test]
-fn tail_fails_if_a_commit_since_its_launch_is_truncated() {
-    // A truncation that is still in progress can make a run fail by chance.
-    for _ in 0..20 {
-        wait_until("tail gets its first answer", || {
-            let primary = Node::create_primary("--log-retention 0");
-            let mut connection = primary.connect();
-            // The open import retains its log, so that little is left to do during the delay.
-            let import_id = stage_large_import(&mut connection);
-            let result = run_delayed_tail(&primary.address, || {
-                let lsn = connection.execute_for_number(&format!("COMMIT - IMPORT {import_id} 10"));
-                connection.truncate_log_past(import_id + 1);
-                lsn
-            });
-            let Some((output, lsn)) = result else {
-                return false;
-            };
-            assert!(matches!(output.status, Some(0 | 1)), "{}", output.stderr);
-            assert!(
-                output.status == Some(1) || output.stdout.contains(&format!("{{\"lsn\":{lsn},")),
-                "tail has skipped a truncated import: {}",
-                output.stderr
-            );
-            true
-        });
-    }
-}
-
-/// The client reports `TRUNCATED` only once every node has, so such a search ends with its timeout.
-#[test]
-fn tail_does_not_search_truncated_log_beside_a_dead_node() {
+fn tail_starts_although_the_newest_commit_precedes_the_log() {
     let (mut original, repository) = (Node::create_primary(""), Repository::create());
     let mut connection = original.connect();
     connection.execute_for_number("COMMIT - PUT t a 0");
@@ -686,160 +518,31 @@ fn tail_does_not_search_truncated_log_beside_a_dead_node() {
     // The newest commit of the restored node precedes its log.
     let restored = repository.restore("");
 
-    let addresses = format!("{},{}", restored.address, original.address);
-    let output = run_on_nodes("tail --once", &addresses).expect_status(0);
+    let output = run_on_nodes("tail --once", &restored.address).expect_status(0);
 
     assert_contains(&output.stderr, "started at cursor");
-    let has_failed_search = output.stderr.contains("cannot search the log");
-    assert!(!has_failed_search, "{}", output.stderr);
 }
 
-/// Returns a primary without log retention whose clock is shifted by `offset_s`.
-fn create_shifted_primary(directory: &tempfile::TempDir, offset_s: i64) -> Node {
-    let mut primary = Node::create_primary("--log-retention 0");
+#[test]
+fn tail_takes_its_start_from_a_current_node_whatever_the_clocks_say() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut primary = Node::create_primary("");
     primary.kill();
-    let offset_path = preload_clock_library(&mut primary, directory);
-    overwrite_bytes(&offset_path, 0, &offset_s.to_ne_bytes());
+    let offset_path = preload_clock_library(&mut primary, &directory);
+    overwrite_bytes(&offset_path, 0, &3600_i64.to_ne_bytes());
     primary.start();
-    primary
-}
-
-/// Opens an import whose first frames are truncated once it has committed. Returns its id.
-fn stage_large_import(connection: &mut Connection) -> u64 {
-    let import_id = connection.execute_for_number("IMPORT.BEGIN");
-    for part_index in 0..10 {
-        connection.add_import_part(import_id, part_index, 1000);
-    }
-    import_id
-}
-
-/// Commits the import and truncates its first frame, without a later commit.
-fn commit_and_truncate_import(connection: &mut Connection, import_id: u64) -> u64 {
-    let lsn = connection.execute_for_number(&format!("COMMIT - IMPORT {import_id} 10"));
-    wait_until("the log is truncated", || {
-        connection.execute_for_number("DB.CHECKPOINT");
-        connection.get_info_number("first_retained_lsn") > import_id
-    });
-    lsn
-}
-
-#[test]
-fn tail_finds_the_commits_since_its_launch_on_a_follower_whose_primary_has_another_time() {
-    let directory = tempfile::tempdir().unwrap();
-    let primary = create_shifted_primary(&directory, -3600);
-    let follower = Node::create_follower(&primary.address);
-    wait_until("tail gets its first answer", || {
-        let result = run_delayed_command(
-            "tail --once --no-discovery",
-            &follower.address,
-            Duration::ZERO,
-            || {
-                let lsn = primary.connect().execute_for_number("COMMIT - PUT t a 0");
-                follower.assert_same_data(&primary);
-                lsn
-            },
-        );
-        result.is_some_and(|(output, lsn)| {
-            assert_contains(
-                &output.expect_status(0).stdout,
-                &format!("{{\"lsn\":{lsn},"),
-            );
-            true
-        })
-    });
-}
-
-#[test]
-fn tail_finds_the_commits_since_its_launch_although_connecting_outlasts_the_clock_offset() {
-    let directory = tempfile::tempdir().unwrap();
-    let primary = create_shifted_primary(&directory, -1);
+    let proxy = Proxy::start(&primary.address);
+    let follower = Node::create_follower_on(Disk::create_plain(), &proxy.address, "--no-vote");
+    proxy.pause();
     let mut connection = primary.connect();
-    wait_until("tail gets its first answer", || {
-        let commit = || connection.execute_for_number("COMMIT - PUT t a 0");
-        let delay = Duration::from_millis(1200);
-        let result = run_delayed_command("tail --once", &primary.address, delay, commit);
-        result.is_some_and(|(output, lsn)| {
-            assert_contains(
-                &output.expect_status(0).stdout,
-                &format!("{{\"lsn\":{lsn},"),
-            );
-            true
-        })
-    });
-}
+    connection.execute_for_number("COMMIT - PUT t a 0");
+    let lsn = connection.execute_for_number("COMMIT - PUT t b 0");
 
-#[test]
-fn tail_reports_only_a_truncated_commit_since_its_launch_whatever_the_clocks_say() {
-    for offset_s in [-3600, 0, 3600] {
-        let directory = tempfile::tempdir().unwrap();
-        let mut primary = create_shifted_primary(&directory, offset_s);
-        let mut connection = primary.connect();
-        wait_until("tail gets its first answer", || {
-            let import_id = stage_large_import(&mut connection);
-            let commit = || commit_and_truncate_import(&mut connection, import_id);
-            run_delayed_tail(&primary.address, commit).is_some_and(|(output, lsn)| {
-                let expected = format!("the commit at LSN {lsn} followed the launch");
-                assert_contains(&output.expect_status(1).stderr, &expected);
-                true
-            })
-        });
+    let addresses = format!("{},{}", follower.address, primary.address);
+    let output = run_on_nodes("tail --once --no-discovery", &addresses).expect_status(0);
 
-        wait_until("the database has been idle for 1 s", || {
-            let commit_time_us = connection.get_info_number("truncated_commit_time_us");
-            connection.get_info_number("primary_time_us") > commit_time_us + 1_000_000
-        });
-        let check_idle_start = |node: &Node| {
-            let output = run_on_nodes("tail --once --no-discovery", &node.address).expect_status(0);
-            assert_eq!(output.stdout, "");
-        };
-        check_idle_start(&primary);
-        wait_until("tail gets its first answer", || {
-            let result = run_delayed_tail(&primary.address.clone(), || {
-                primary.kill();
-                primary.start();
-            });
-            result.is_some_and(|(output, ())| {
-                assert_eq!(output.expect_status(0).stdout, "");
-                true
-            })
-        });
-        check_idle_start(&primary);
-        check_idle_start(&Node::create_follower(&primary.address));
-        wait_until("tail gets its first answer", || {
-            check_delayed_tail(&primary.address, || {
-                vec![primary.connect().execute_for_number("COMMIT - PUT t a 0")]
-            })
-        });
-    }
-}
-
-#[test]
-#[should_panic(expected = "tail has only warned of a truncated import")]
-fn tail_fails_if_a_commit_since_its_launch_is_truncated_before_a_restart() {
-    wait_until("tail gets its first answer", || {
-        let mut primary = Node::create_primary("--log-retention 0");
-        let mut connection = primary.connect();
-        let import_id = stage_large_import(&mut connection);
-        let result = run_delayed_tail(&primary.address.clone(), || {
-            let first_segment = primary
-                .disk
-                .get_data_directory()
-                .join("wal/00000000000000000001.wal");
-            commit_and_truncate_import(&mut connection, import_id);
-            wait_until("the first segment is removed", || !first_segment.exists());
-            primary.kill();
-            primary.start();
-        });
-        result.is_some_and(|(output, ())| {
-            assert_contains(&output.stderr, "since the launch may be missing");
-            assert_eq!(
-                output.status,
-                Some(1),
-                "tail has only warned of a truncated import"
-            );
-            true
-        })
-    });
+    assert_contains(&output.stderr, &format!("started at cursor {lsn}\n"));
+    assert_eq!(output.stdout, "");
 }
 
 #[test]

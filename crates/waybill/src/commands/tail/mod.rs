@@ -2,7 +2,6 @@
 
 mod cursor;
 mod lines;
-mod start;
 
 use std::io::{self, BufWriter, Write};
 use std::process::ExitCode;
@@ -16,7 +15,6 @@ use waybill_transfer::ignore_memory_refusal;
 
 use self::cursor::Cursor;
 use self::lines::LineWriter;
-use self::start::StartSearch;
 use crate::freshness::ReaderOptions;
 use crate::runtime::{StopSignals, run_to_completion};
 
@@ -63,11 +61,11 @@ pub async fn run(options: Options) -> Result<ExitCode> {
 }
 
 async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Result<()> {
-    let start_search = StartSearch::new();
-    let (client, initial_state) = tokio::select! {
-        result = options.nodes.connect_with_initial_state() => result?,
+    let client = tokio::select! {
+        result = options.nodes.connect_client() => result?,
         _ = stop.wait_for(|&is_stopping| is_stopping) => return Ok(()),
     };
+    let current_lsn = client.get_session_lsn();
     let snapshot = client.open_snapshot().await?;
     let newest_lsn = snapshot.get_lsn();
     let table_check = check_tables(&snapshot, &options).await;
@@ -76,16 +74,7 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
     table_check?;
 
     // An applied LSN can be that of a frame which follows the newest commit.
-    let initial_lsn = (initial_state.lsn).map_or(newest_lsn, |lsn| lsn.min(newest_lsn));
-    let start = match options.after {
-        Some(cursor) => cursor,
-        None => tokio::select! {
-            lsn = start_search.find_start_lsn(&client, &initial_state, initial_lsn) => {
-                Cursor::after_transaction(lsn?)
-            }
-            _ = stop.wait_for(|&is_stopping| is_stopping) => return Ok(()),
-        },
-    };
+    let start = (options.after).unwrap_or(Cursor::after_transaction(current_lsn.min(newest_lsn)));
     // Waiting for the log to reach the cursor would skip every commit up to it.
     ensure!(
         start.lsn <= client.get_session_lsn(),
@@ -104,7 +93,6 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
             break;
         }
     }
-    // Unlike the launch, this marks the start without the help of clocks.
     if options.after.is_none() {
         writeln!(io::stderr(), "started at cursor {start}")?;
     }
