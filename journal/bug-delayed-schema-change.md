@@ -37,3 +37,6 @@ It costs one more round trip per change. A command that others contradict withou
 another in its slot. Now only drops count per slot, as absent tables need bounded memory (`schema_version_of_a_drop_ignores_other_tables_and_never_repeats`).
 
 **Limits.** A primary of release 0.1.0 gets the plain command, with neither a fence nor a version.
+
+**Replaced.** The version is now stored, and has its own argument. `TABLE.GUARD` records its id, so the separate fence is gone too. See [the catalog](catalog.md#delayed-schema-commands).
+The tests named `schema_version_*` became `command_with_version_conflicts_only_after_one_that_it_could_undo`.

@@ -20,10 +20,10 @@ impl FeedSink for CheckingSink {
     fn add_change(&mut self, change: Change<'_>) {
         match change {
             Change::Put { table, row, .. } | Change::PutIfAbsent { table, row, .. } => {
-                assert!(decode_row(row).all(|(index, _)| index < table.columns.len()));
+                assert!(decode_row(row).all(|(index, _)| table.get_column(index).is_some()));
             }
             Change::Merge { table, patch, .. } => {
-                assert!(decode_patch(patch).all(|(index, _)| index < table.columns.len()));
+                assert!(decode_patch(patch).all(|(index, _)| table.get_column(index).is_some()));
             }
             _ => {}
         }

@@ -24,13 +24,7 @@ fn create_write(database: &Database, command: Command<'_>) -> Option<WriteReques
             batch.add_resolve(id);
             batch.set_after_lsn(after_lsn);
         }
-        Command::CreateTable(definition) => batch.add_create_table(definition),
-        Command::AddColumn { table, column } => batch.add_column(table, column),
-        Command::ExpireRows {
-            id, table, bound, ..
-        } => batch.add_expiry(id, table, bound),
-        Command::SetLogMode { table, mode } => batch.add_set_log_mode(table, mode),
-        Command::DropTable { id, table, .. } => batch.add_drop_table(id, table),
+Command::ChangeSchema(command) | Command::DropSchemaObject(command) => batch.add_schema_command(command),
         Command::BeginImport => return Some(WriteRequest::BeginImport),
         Command::AbortImport { import_id } => return Some(WriteRequest::AbortImport(import_id)),
         Command::AddImportPart {

@@ -338,20 +338,21 @@ def delay_first_request(proxy: Proxy, name: bytes) -> Callable[[], bytes]:
 def test_delayed_attempt_does_not_revert_the_log_mode(proxy, shipments):
     deliver_request = delay_first_request(proxy, b"TABLE.SETLOG")
     with Client(proxy.address) as client:
-        # The first call changes nothing, and so logs nothing.
-        client.set_log_mode(shipments, "CHANGES")
+        lsn = client.set_log_mode(shipments, "CHANGES")
         client.set_log_mode(shipments, "ROWS")
-    assert b"COMMIT.RESOLVE has reported it as absent" in deliver_request()
+    assert int(deliver_request()[1:]) == lsn
 
 
-@pytest.mark.parametrize("refused_name", [b"TABLE.CREATE", b"COMMIT.RESOLVE"])
-def test_schema_change_with_an_unfenced_attempt_is_ambiguous(proxy, shipments, refused_name):
+@pytest.mark.parametrize("create_error", [b"-TRYAGAIN low disk\r\n", b"-ERR limit\r\n"])
+def test_schema_change_with_an_unfenced_attempt_is_ambiguous(proxy, shipments, create_error):
     delay_first_request(proxy, b"TABLE.CREATE")
     delay_request = proxy.intercept_request
 
     def refuse_request(chunk):
+        if b"COMMIT.RESOLVE" in chunk:
+            return b"-TRYAGAIN low disk\r\n"
         reply = delay_request(chunk)
-        return b"-TRYAGAIN low disk\r\n" if reply is None and refused_name in chunk else reply
+        return create_error if reply is None and b"TABLE.CREATE" in chunk else reply
 
     with Client(proxy.address, retry_timeout=2) as client:
         proxy.intercept_request = refuse_request
@@ -372,12 +373,8 @@ def test_delayed_attempt_does_not_recreate_a_dropped_table(proxy, shipments):
 def abandon_schema_change(
     proxy: Proxy, name: bytes, change: Callable[[Client], int]
 ) -> Callable[[], bytes]:
-    """Fails `change` at its first attempt that could apply. Returns a function that delivers it."""
+    """Fails `change` at its first attempt. Returns a function that delivers it."""
     deliver_request = delay_first_request(proxy, name)
-    delay_request = proxy.intercept_request
-    proxy.intercept_request = lambda chunk: (
-        None if b"@schema_version=0" in chunk else delay_request(chunk)
-    )
     with Client(proxy.address, retry_timeout=0) as sender, pytest.raises(WaybillError) as caught:
         change(sender)
     assert caught.value.is_ambiguous

@@ -8,11 +8,9 @@
 //! looks the id up first, can show that such a commit was not applied.
 
 use std::collections::HashMap;
-use std::io;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use waybill_protocol::SCHEMA_VERSION_FIELD;
 
 use crate::{Client, Command, Error, ErrorCode, Lsn, Result, Transaction, Value};
 
@@ -60,9 +58,9 @@ impl UnsettledIds {
     }
 }
 
-fn generate_commit_id(tag: &str, after_lsn: Lsn) -> String {
+fn generate_commit_id(after_lsn: Lsn) -> String {
     let random = rand::random::<u128>() >> 32;
-    format!("{random:024x}{tag}{LSN_MARKER}{after_lsn}")
+    format!("{random:024x}{LSN_MARKER}{after_lsn}")
 }
 
 fn parse_embedded_lsn(commit_id: &[u8]) -> Option<Lsn> {
@@ -74,14 +72,6 @@ fn report_unknown(commit_id: &[u8], cause: Error) -> Error {
     Error::OutcomeUnknown {
         commit_id: commit_id.to_vec(),
         cause: Box::new(cause),
-    }
-}
-
-fn report_unfenced_change(cause: &Error) -> Error {
-    let message = format!("the schema change may have applied, or may apply later: {cause}");
-    Error::Disconnected {
-        address: "the primary".into(),
-        cause: io::Error::other(message).into(),
     }
 }
 
@@ -101,7 +91,7 @@ impl Client {
     /// process can resend or resolve that commit later without mistaking an expired id for a new one.
     pub async fn create_commit_id(&self) -> Result<String> {
         let after_lsn = self.get_router().get_recent_primary_lsn().await?;
-        Ok(generate_commit_id("", after_lsn))
+        Ok(generate_commit_id(after_lsn))
     }
 
     /// As [`Self::commit`], under the caller's id of 1 to 128 bytes. While the primary remembers
@@ -144,7 +134,9 @@ impl Client {
         arguments: &Command,
     ) -> Result<Lsn> {
         let Some(commit_id) = commit_id else {
-            return self.commit_with_new_id(name, "", arguments).await;
+            let after_lsn = self.get_router().get_recent_primary_lsn().await?;
+            let commit_id = generate_commit_id(after_lsn).into_bytes();
+            return (self.commit_after(name, &commit_id, after_lsn, arguments, false)).await;
         };
         if commit_id == b"-" {
             let reason = "the commit id - disables deduplication, which makes a resend unsafe";
@@ -167,68 +159,34 @@ impl Client {
         result
     }
 
-    async fn commit_with_new_id(&self, name: &str, tag: &str, arguments: &Command) -> Result<Lsn> {
-        let after_lsn = self.get_router().get_recent_primary_lsn().await?;
-        let commit_id = generate_commit_id(tag, after_lsn).into_bytes();
-        (self.commit_after(name, &commit_id, after_lsn, arguments, false)).await
-    }
-
-    /// Sends `TABLE.DROP` with `arguments`.
-    pub(crate) async fn execute_drop(&self, arguments: &Command) -> Result<Lsn> {
-        self.retry_with_schema_version(|tag| async move {
-            self.commit_with_new_id("TABLE.DROP", &tag, arguments).await
-        })
-        .await
-    }
-
-    /// Sends the idempotent schema `change`.
-    pub(crate) async fn execute_schema_change(&self, change: &Command) -> Result<Lsn> {
-        let result = self.retry_with_schema_version(|tag| self.execute_guarded_change(tag, change));
-        result.await.map_err(|error| match error.get_code() {
-            // A lost attempt may have applied before the change that has caused the conflict.
-            Some(ErrorCode::Conflict) => report_unfenced_change(&error),
-            _ => error,
-        })
-    }
-
-    /// Calls `execute` with a tag for its id, until that names the table's current schema version.
-    /// An attempt that outlives this call then cannot undo a later schema command of any client.
-    async fn retry_with_schema_version<F>(&self, execute: impl Fn(String) -> F) -> Result<Lsn>
-    where
-        F: Future<Output = Result<Lsn>>,
-    {
-        let (start_time, mut version) = (Instant::now(), 0);
-        let retry_timeout = self.get_router().get_options().retry_timeout;
+    /// Sends the schema command `name` until its `VERSION` is current. An attempt that outlives this
+    /// call then cannot undo a later schema command of any client.
+    pub(crate) async fn execute_schema_command(
+        &self,
+        name: &str,
+        arguments: &Command,
+    ) -> Result<Lsn> {
+        let mut version = self.get_router().get_recent_primary_lsn().await?;
+        let mut deadline = None;
         loop {
-            let result = execute(format!("@{SCHEMA_VERSION_FIELD}{version}")).await;
-            let can_retry = version == 0 || start_time.elapsed() < retry_timeout;
+            let mut versioned = Command::default();
+            versioned
+                .add("VERSION")
+                .add_integer(version)
+                .append(arguments);
+            let result = self.execute_commit(name, None, &versioned).await;
             match &result {
-                Err(Error::Server(error)) if can_retry => match error.get_schema_version() {
-                    Some(current_version) => version = current_version,
-                    None => return result,
-                },
+                Err(Error::Server(error))
+                    if deadline.is_none_or(|deadline| Instant::now() < deadline)
+                        && let Some(current_version) = error.get_schema_version() =>
+                {
+                    version = current_version;
+                    let retry_timeout = self.get_router().get_options().retry_timeout;
+                    deadline = deadline.or(Instant::now().checked_add(retry_timeout));
+                }
                 _ => return result,
             }
         }
-    }
-
-    /// Sends `change`, and then fences its attempts that may be in transit.
-    async fn execute_guarded_change(&self, tag: String, change: &Command) -> Result<Lsn> {
-        let guard_id = format!("{:032x}{tag}", rand::random::<u128>());
-        let mut command = Command::new("TABLE.GUARD");
-        command.add(&guard_id).append(change);
-        let outcome = self.get_router().execute_on_primary(&command).await;
-        if outcome.is_ambiguous {
-            if let Err(error) = &outcome.result
-                && error.is_transient()
-            {
-                return Err(report_unfenced_change(error));
-            }
-            self.execute_on_primary(Command::new("COMMIT.RESOLVE").add(&guard_id))
-                .await
-                .map_err(|error| report_unfenced_change(&error))?;
-        }
-        self.observe_lsn_reply(outcome.result?)
     }
 
     async fn commit_after(

@@ -140,7 +140,7 @@ impl ServerError {
             .filter(|_| self.code == ErrorCode::ReadOnly)
     }
 
-    /// Returns the schema version that the id of a refused schema command must name.
+    /// Returns the schema version that the `VERSION` of a refused schema command must reach.
     pub(crate) fn get_schema_version(&self) -> Option<u64> {
         let version = self.get_field(SCHEMA_VERSION_FIELD)?.parse().ok();
         version.filter(|_| self.code == ErrorCode::Conflict)

@@ -53,7 +53,7 @@ impl Client {
         if let Some(length) = key_prefix_length {
             command.add("KEYPREFIX").add_integer(length);
         }
-        self.execute_schema_change(&command).await
+        self.execute_schema_command("TABLE.GUARD", &command).await
     }
 
     /// Adds a column. Succeeds if it exists with the same type.
@@ -66,23 +66,21 @@ impl Client {
         let mut command = Command::new("TABLE.ADDCOLUMN");
         command.add(table).add(column);
         command.add(column_type.as_str());
-        self.execute_schema_change(&command).await
+        self.execute_schema_command("TABLE.GUARD", &command).await
     }
 
     /// Sets what the log and the change feed hold for the later updates of a table.
     pub async fn set_log_mode(&self, table: &str, mode: LogMode) -> Result<Lsn> {
         let mut command = Command::new("TABLE.SETLOG");
-        command.add(table).add(match mode {
-            LogMode::Rows => "ROWS",
-            LogMode::Changes => "CHANGES",
-        });
-        self.execute_schema_change(&command).await
+        command.add(table).add(mode.as_str());
+        self.execute_schema_command("TABLE.GUARD", &command).await
     }
 
     /// Drops a table with its rows, and aborts the imports into it.
     pub async fn drop_table(&self, table: &str) -> Result<Lsn> {
         let mut arguments = Command::default();
-        self.execute_drop(arguments.add(table)).await
+        self.execute_schema_command("TABLE.DROP", arguments.add(table))
+            .await
     }
 
     /// Deletes the rows of `table` whose last write is at least `age` old.

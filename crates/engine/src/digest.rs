@@ -7,7 +7,7 @@ use waybill_vfs::StorageError;
 use waybill_wal::Lsn;
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::format::row::{append_column, decode_row};
+use crate::format::row::append_column;
 use crate::format::{append_bytes, append_varint};
 use crate::{Table, View};
 
@@ -55,10 +55,9 @@ pub fn compute_cancellable_digest(
 
 /// Appends the definition of `table` as clients see it, independently of its stored form.
 fn append_logical_table(output: &mut Vec<u8>, table: &Table) {
-    let definition = &table.definition;
-    append_bytes(output, definition.name.as_bytes());
-    append_varint(output, definition.key_prefix_length.unwrap_or(0).into());
-    for column in &definition.columns {
+    append_bytes(output, table.name.as_bytes());
+    append_varint(output, table.key_prefix_length.unwrap_or(0).into());
+    for (_, column) in table.iter_columns() {
         append_bytes(output, column.name.as_bytes());
         append_bytes(output, column.column_type.as_str().as_bytes());
     }
@@ -72,9 +71,8 @@ fn append_logical_table(output: &mut Vec<u8>, table: &Table) {
 fn append_logical_row(output: &mut Vec<u8>, table: &Table, key: &[u8], version: Lsn, row: &[u8]) {
     append_varint(output, version);
     append_bytes(output, key);
-    for (index, value) in decode_row(row) {
-        debug_assert!(index < table.definition.columns.len());
-        append_column(output, index + 1, value);
+    for (id, _, value) in table.decode_row(row) {
+        append_column(output, id + 1, value);
     }
     // No column has the tag 0.
     append_varint(output, 0);

@@ -21,7 +21,7 @@ use crate::format::reader::RecordReader;
 use crate::format::record::Record;
 use crate::format::row::is_valid_row;
 use crate::format::schema::SchemaChange;
-use crate::{Catalog, Database, convert_storage_error};
+use crate::{Catalog, Database, Table, convert_storage_error};
 
 /// A page ends after this much log, also if it is empty. Imports put long runs of frames between
 /// the ones that a page needs.
@@ -35,39 +35,39 @@ const MAX_RECORD_BYTES: usize = MAX_REQUEST_BYTES;
 pub enum Change<'a> {
     /// `row` is the whole new row, for [`decode_row`](crate::decode_row).
     Put {
-        table: &'a TableDefinition,
+        table: &'a Table,
         key: &'a [u8],
         version: Lsn,
         row: &'a [u8],
     },
     /// Sets the columns of `patch`, for [`decode_patch`](crate::decode_patch), and creates an absent row.
     Merge {
-        table: &'a TableDefinition,
+        table: &'a Table,
         key: &'a [u8],
         version: Lsn,
         patch: &'a [u8],
     },
     /// As `Put`, but without effect on an existing row.
     PutIfAbsent {
-        table: &'a TableDefinition,
+        table: &'a Table,
         key: &'a [u8],
         version: Lsn,
         row: &'a [u8],
     },
     Delete {
-        table: &'a TableDefinition,
+        table: &'a Table,
         key: &'a [u8],
     },
     DeleteRange {
-        table: &'a TableDefinition,
+        table: &'a Table,
         from: &'a [u8],
         before: &'a [u8],
     },
     CreateTable(&'a TableDefinition),
-    AddColumn(&'a TableDefinition, &'a Column),
-    DropTable(&'a TableDefinition),
+    AddColumn(&'a Table, &'a Column),
+    DropTable(&'a Table),
     Expire {
-        table: &'a TableDefinition,
+        table: &'a Table,
         before_lsn: Lsn,
     },
 }
@@ -300,9 +300,8 @@ impl<'a> PageReader<'a> {
                 before,
             },
             Record::Schema(ref change) => match &**change {
-                SchemaChange::CreateTable(_, table)
-                | SchemaChange::CreateVersion1Table(_, table) => Change::CreateTable(table),
-                SchemaChange::SetLogMode(..) => return Ok(()),
+                SchemaChange::CreateTable(_, definition, _) => Change::CreateTable(definition),
+                SchemaChange::SetLogMode(..) | SchemaChange::RaiseVersion(_) => return Ok(()),
                 SchemaChange::AddColumn(id, column) => {
                     Change::AddColumn(self.find_table(*id)?, column)
                 }
@@ -317,9 +316,9 @@ impl<'a> PageReader<'a> {
         Ok(())
     }
 
-    fn find_table(&self, id: TableId) -> Result<&'a TableDefinition, Error> {
+    fn find_table(&self, id: TableId) -> Result<&'a Table, Error> {
         let table = self.catalog.get_current_or_dropped_table(id);
-        table.map(|table| &table.definition).ok_or_else(|| {
+        table.ok_or_else(|| {
             let message = format_args!("the definition of the dropped table {id} is not retained");
             Error::new(ErrorCode::Truncated, message)
         })
@@ -358,12 +357,12 @@ impl<'a> PageReader<'a> {
 
 /// Returns `None` if `value` is malformed.
 fn decode_row_change<'a>(
-    table: &'a TableDefinition,
+    table: &'a Table,
     key: &'a [u8],
     version: Lsn,
     value: EntryValue<&'a [u8]>,
 ) -> Option<Change<'a>> {
-    let column_count = table.columns.len();
+    let column_count = table.iter_stored_columns().len();
     match value {
         EntryValue::Delete => Some(Change::Delete { table, key }),
         EntryValue::Put(row) => is_valid_row(row, column_count).then_some(Change::Put {

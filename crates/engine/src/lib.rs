@@ -40,11 +40,10 @@ mod runtime;
 mod stage;
 mod write_load;
 
-pub use catalog::{Catalog, Table};
+pub use catalog::{Catalog, ColumnId, Table};
 pub use clock::{Clock, SystemClock};
 pub use commit::{
     ClientId, CommitBatch, CompletionQueue, ImportPart, Outcome, PendingOutcomes, WriteRequest,
-    parse_value,
 };
 pub use database::{CheckpointPin, Database};
 pub use digest::{compute_cancellable_digest, compute_digest};

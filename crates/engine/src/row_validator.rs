@@ -18,11 +18,7 @@ pub(crate) fn create_row_validators(
     catalog: &Catalog,
 ) -> BTreeMap<TableId, Arc<dyn ValueValidator>> {
     let validators = catalog.list_tables().map(|table| {
-        let column_types = table
-            .definition
-            .columns
-            .iter()
-            .map(|column| column.column_type);
+        let column_types = table.iter_stored_columns().map(|column| column.column_type);
         let validator = RowValidator {
             column_types: column_types.collect(),
         };
@@ -39,7 +35,7 @@ struct RowValidator {
 impl RowValidator {
     fn has_column(&self, index: usize, value: Value<'_>) -> bool {
         (self.column_types.get(index))
-            .is_some_and(|&column_type| (column_type != ColumnType::Int) == value.is_bytes())
+            .is_some_and(|&column_type| column_type.is_integer() != value.is_bytes())
     }
 
     fn is_valid_row(&self, row: &[u8]) -> bool {

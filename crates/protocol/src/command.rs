@@ -3,9 +3,9 @@
 use std::fmt;
 
 use crate::limits::MAX_COMMIT_ID_BYTES;
+use crate::schema_command::classify_schema_command;
 use crate::{
-    Arguments, Column, Error, ErrorCode, ExpiryBound, FeedRequest, LogMode, ProtocolVersion,
-    Quoted, ReadOptions, TableDefinition,
+    Arguments, Error, ErrorCode, FeedRequest, ProtocolVersion, Quoted, ReadOptions, SchemaCommand,
 };
 
 const DEFAULT_SLOW_LOG_COUNT: usize = 10;
@@ -56,31 +56,9 @@ pub enum Command<'a> {
         id: &'a [u8],
         after_lsn: u64,
     },
-    CreateTable(TableDefinition),
-    AddColumn {
-        table: &'a [u8],
-        column: Column,
-    },
-    SetLogMode {
-        table: &'a [u8],
-        mode: LogMode,
-    },
-    /// `change` is unparsed, and must be one of the three preceding commands.
-    GuardSchemaChange {
-        id: &'a [u8],
-        change: Arguments<'a>,
-    },
-    DropTable {
-        id: Option<&'a [u8]>,
-        after_lsn: u64,
-        table: &'a [u8],
-    },
-    ExpireRows {
-        id: Option<&'a [u8]>,
-        after_lsn: u64,
-        table: &'a [u8],
-        bound: ExpiryBound,
-    },
+    ChangeSchema(Box<SchemaCommand>),
+    /// A schema command that needs a higher role.
+    DropSchemaObject(Box<SchemaCommand>),
     ListTables {
         table: Option<&'a [u8]>,
     },
@@ -190,37 +168,12 @@ impl<'a> Command<'a> {
                     ));
                 }
             },
-            CommandKind::CreateTable => Self::CreateTable(arguments.take_table_definition()?),
-            CommandKind::AddColumn => Self::AddColumn {
-                table: arguments.take_bytes("table")?,
-                column: arguments.take_column()?,
-            },
-            CommandKind::SetLogMode => Self::SetLogMode {
-                table: arguments.take_bytes("table")?,
-                mode: arguments.take_log_mode()?,
-            },
-            CommandKind::GuardSchemaChange => {
-                let id = arguments.take_commit_id()?;
-                return Ok(Self::GuardSchemaChange {
-                    id: id.ok_or_else(|| Error::invalid("TABLE.GUARD needs an id other than -"))?,
-                    change: arguments,
-                });
+            CommandKind::ChangeSchema => {
+                Self::ChangeSchema(arguments.take_schema_command()?.into())
             }
-            CommandKind::DropTable => Self::DropTable {
-                id: arguments.take_commit_id()?,
-                after_lsn: arguments.take_after_lsn()?,
-                table: arguments.take_bytes("table; TABLE.DROP takes an id, or -, before it")?,
-            },
-            CommandKind::ExpireRows => Self::ExpireRows {
-                id: arguments.take_commit_id()?,
-                after_lsn: match arguments.len() {
-                    // These are the table, which may be named `after`, and the bound.
-                    3 => u64::MAX,
-                    _ => arguments.take_after_lsn()?,
-                },
-                table: arguments.take_bytes("table")?,
-                bound: arguments.take_expiry_bound()?,
-            },
+            CommandKind::DropSchemaObject => {
+                Self::DropSchemaObject(arguments.take_schema_command()?.into())
+            }
             CommandKind::ListTables => Self::ListTables {
                 table: arguments.next(),
             },
@@ -308,21 +261,17 @@ impl<'a> Command<'a> {
 }
 
 impl<'a> Arguments<'a> {
-    /// Takes the name of a command, and that of its subcommand if they differ in their role.
+    /// Takes the name of a command, and that of its subcommand if they differ in their role. The name
+    /// of a schema command remains.
     #[inline]
     pub fn take_command_kind(&mut self) -> Result<CommandKind, Error> {
+        let request = self.clone();
         let name = self.take_keyword("command")?;
         Ok(match name.as_bytes() {
             b"COMMIT" => CommandKind::Commit,
             b"READ" => CommandKind::Read,
             b"IMPORT.PART" => CommandKind::AddImportPart,
             b"COMMIT.RESOLVE" => CommandKind::ResolveCommit,
-            b"TABLE.CREATE" => CommandKind::CreateTable,
-            b"TABLE.ADDCOLUMN" => CommandKind::AddColumn,
-            b"TABLE.SETLOG" => CommandKind::SetLogMode,
-            b"TABLE.GUARD" => CommandKind::GuardSchemaChange,
-            b"TABLE.DROP" => CommandKind::DropTable,
-            b"TABLE.EXPIRE" => CommandKind::ExpireRows,
             b"TABLE.LIST" => CommandKind::ListTables,
             b"TABLE.STATS" => CommandKind::ListTableSizes,
             b"IMPORT.BEGIN" => CommandKind::BeginImport,
@@ -351,6 +300,10 @@ impl<'a> Arguments<'a> {
             b"CLUSTER.SYNC" => CommandKind::SetSyncFollowers,
             b"REPLICATE" => CommandKind::Replicate,
             b"CLIENT" => self.take_client_subcommand()?,
+            name if let Some(kind) = classify_schema_command(name) => {
+                *self = request;
+                kind
+            }
             b"WATCH" => {
                 return Err(Error::invalid(
                     "WATCH is not supported; use CHECK table key version in the COMMIT",
@@ -366,7 +319,7 @@ impl<'a> Arguments<'a> {
         })
     }
 
-    fn take_commit_id(&mut self) -> Result<Option<&'a [u8]>, Error> {
+    pub(crate) fn take_commit_id(&mut self) -> Result<Option<&'a [u8]>, Error> {
         let id = self.take_bytes("id")?;
         if !(1..=MAX_COMMIT_ID_BYTES).contains(&id.len()) {
             return Err(Error::invalid(format_args!(
@@ -395,7 +348,6 @@ impl<'a> Arguments<'a> {
 
     #[inline]
     fn take_after_lsn(&mut self) -> Result<u64, Error> {
-        // A lone argument is the name of a table.
         if self.len() > 1 && self.take_if_keyword("AFTER") {
             return self.take_number("AFTER");
         }

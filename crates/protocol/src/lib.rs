@@ -14,6 +14,8 @@ mod query;
 mod reply;
 mod request;
 mod schema;
+mod schema_command;
+mod value;
 
 pub use arguments::{Arguments, OwnedArguments, parse_integer};
 pub use backup_status::BackupStatus;
@@ -27,7 +29,6 @@ pub use operation::{Assignments, Comparison, Condition, ExpectedVersion, Operati
 pub use query::{KeyRange, Query, ReadOptions};
 pub use reply::{ProtocolVersion, ReplyWriter, UnsizedArray};
 pub use request::{FramingError, Parsed, RequestParser, encode_command, encode_request};
-pub use schema::{Column, ColumnType, LogMode, TableDefinition};
-
-/// Precedes a schema version: after an `@` in the id of a schema command, and in its `CONFLICT`.
-pub const SCHEMA_VERSION_FIELD: &str = "schema_version=";
+pub use schema::{Column, LogMode, TableDefinition};
+pub use schema_command::{SCHEMA_VERSION_FIELD, SchemaAction, SchemaCommand};
+pub use value::{ColumnType, Value};

@@ -1,37 +1,7 @@
 //! Table definitions and their grammar.
 
-use strum::VariantArray;
-
 use crate::limits::{MAX_COLUMN_COUNT, MAX_KEY_BYTES};
-use crate::{Arguments, Error};
-
-/// The type of a column.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
-pub enum ColumnType {
-    /// A signed 64-bit integer.
-    Int,
-    /// UTF-8 text.
-    Text,
-    /// Arbitrary bytes.
-    Bytes,
-}
-
-impl ColumnType {
-    /// Returns the type whose keyword, in upper case, is `keyword`.
-    pub fn parse(keyword: &[u8]) -> Option<Self> {
-        let mut variants = Self::VARIANTS.iter().copied();
-        variants.find(|variant| variant.as_str().as_bytes() == keyword)
-    }
-
-    /// Returns the keyword of the type.
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Int => "INT",
-            Self::Text => "TEXT",
-            Self::Bytes => "BYTES",
-        }
-    }
-}
+use crate::{Arguments, ColumnType, Error};
 
 /// What the log, and so the change feed, holds for an update of a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +30,16 @@ pub struct TableDefinition {
     pub columns: Vec<Column>,
     /// The argument of `KEYPREFIX`.
     pub key_prefix_length: Option<u16>,
+}
+
+impl LogMode {
+    /// Returns the keyword of the mode.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Rows => "ROWS",
+            Self::Changes => "CHANGES",
+        }
+    }
 }
 
 impl Arguments<'_> {

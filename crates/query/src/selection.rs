@@ -1,6 +1,6 @@
 //! The `WHERE` conditions and the `COLUMNS` of a `FIND`.
 
-use waybill_engine::{Table, Value, append_column, decode_row, get_column, parse_value};
+use waybill_engine::{Table, Value, append_column, decode_row, get_column};
 use waybill_protocol::{Comparison, Error, Find};
 
 struct BoundCondition<'a> {
@@ -23,7 +23,7 @@ impl<'a> Selection<'a> {
             Ok(BoundCondition {
                 column_id,
                 comparison: condition.comparison,
-                value: parse_value(column, condition.value)?,
+                value: column.parse_value(condition.value)?,
             })
         });
         let bind_columns = |names: &[&[u8]]| {
@@ -36,7 +36,7 @@ impl<'a> Selection<'a> {
         let column_ids = find.columns.as_deref().map(bind_columns).transpose()?;
         Ok(Self {
             conditions: conditions.collect::<Result<_, Error>>()?,
-            column_ids: column_ids.filter(|ids| ids.len() < table.definition.columns.len()),
+            column_ids: column_ids.filter(|ids| ids.len() < table.iter_columns().count()),
         })
     }
 

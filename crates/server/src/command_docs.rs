@@ -18,9 +18,12 @@ const COMMANDS: &[(&str, &str)] = &[
     ),
     (
         "table.guard",
-        "id command ...: changes the schema unless COMMIT.RESOLVE has fenced id",
+        "id [AFTER lsn] [VERSION lsn] command ...: gives an id to TABLE.CREATE, ADDCOLUMN or SETLOG",
     ),
-    ("table.drop", "id [AFTER lsn] table: drops a table"),
+    (
+        "table.drop",
+        "id [AFTER lsn] [VERSION lsn] table: drops a table",
+    ),
     (
         "table.expire",
         "id [AFTER lsn] table AGE duration | BEFORE lsn: deletes the old rows of a table",

@@ -96,15 +96,11 @@ impl Role {
             | CommandKind::DescribeCommands => Self::Read,
             CommandKind::Commit
             | CommandKind::ResolveCommit
-            | CommandKind::CreateTable
-            | CommandKind::AddColumn
-            | CommandKind::ExpireRows
-            | CommandKind::SetLogMode
-            | CommandKind::GuardSchemaChange
+            | CommandKind::ChangeSchema
             | CommandKind::BeginImport
             | CommandKind::AddImportPart
             | CommandKind::AbortImport => Self::Write,
-            CommandKind::DropTable
+            CommandKind::DropSchemaObject
             | CommandKind::Digest
             | CommandKind::Checkpoint
             | CommandKind::ListClients

@@ -22,7 +22,7 @@ pub fn list_table_sizes(database: &Database) -> Vec<TableSize> {
     let sizes = tables.map(|table| {
         let statistics = statistics.get(&table.id);
         TableSize {
-            name: table.definition.name.clone(),
+            name: table.name.clone(),
             approximate_row_count: statistics.map_or(0, |table| table.entry_count),
             file_bytes: statistics.map_or(0, |table| table.file_bytes),
         }

@@ -137,8 +137,8 @@ fn check_schema<'a>(view: &View, model: &'a Model) -> Result<&'a State> {
     let (tables, expected) = (view.get_schema().list_tables(), &entry.state.tables);
     let is_equal = tables.len() == expected.len()
         && tables.zip(expected).all(|(table, (name, expected))| {
-            let column_names = table.definition.columns.iter().map(|column| &column.name);
-            table.definition.name == *name && column_names.eq(&expected.column_names)
+            let column_names = table.iter_columns().map(|(_, column)| &column.name);
+            table.name == *name && column_names.eq(&expected.column_names)
         });
     ensure!(
         is_equal,
@@ -257,7 +257,7 @@ impl TableReader<'_> {
             is_equal,
             ViewEqualsModel,
             "table {} at LSN {} has {:?}, expected {:.300}",
-            self.table.definition.name,
+            self.table.name,
             self.view.get_lsn(),
             actual.map(|(key, version, value)| {
                 format!(

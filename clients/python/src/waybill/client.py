@@ -98,21 +98,21 @@ class Client:
     def create_table(self, table: Table[Any]) -> int:
         """Creates `table`. Succeeds if it exists with the same definition."""
         command = [b"TABLE.CREATE", *table.encode_definition()]
-        return self._session.execute_schema_change(command)
+        return self._session.execute_schema_command(b"TABLE.GUARD", command)
 
     def add_column(self, table: Table[Any], column: str) -> int:
         """Adds the column for a field of the table's dataclass. Succeeds if it exists."""
         command = [b"TABLE.ADDCOLUMN", *table.encode_column_definition(column)]
-        return self._session.execute_schema_change(command)
+        return self._session.execute_schema_command(b"TABLE.GUARD", command)
 
     def set_log_mode(self, table: Table[Any], mode: Literal["ROWS", "CHANGES"]) -> int:
         """Sets whether the feed has whole rows for the later updates of `table`."""
         command = [b"TABLE.SETLOG", table.encoded_name, mode.encode()]
-        return self._session.execute_schema_change(command)
+        return self._session.execute_schema_command(b"TABLE.GUARD", command)
 
     def drop_table(self, table: Table[Any]) -> int:
         """Drops `table` with its rows, and aborts the imports into it."""
-        lsn = self._session.execute_drop(table.encoded_name)
+        lsn = self._session.execute_schema_command(b"TABLE.DROP", [table.encoded_name])
         self._session.schemas.clear()
         return lsn
 

@@ -10,16 +10,16 @@ the id up first, can show that such a commit was not applied.
 
 from __future__ import annotations
 
+import math
 import secrets
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from waybill.connection import encode_command
 from waybill.errors import (
     ConflictError,
-    DisconnectedError,
     OutcomeUnknownError,
     ServerError,
     WaybillError,
@@ -55,8 +55,8 @@ def _parse_embedded_lsn(commit_id: bytes) -> int | None:
     return int(lsn) if marker and lsn.isdigit() else None
 
 
-def _generate_commit_id(lsn: int, tag: bytes = b"") -> bytes:
-    return b"%b%b%b%d" % (secrets.token_hex(12).encode(), tag, LSN_MARKER, lsn)
+def _generate_commit_id(lsn: int) -> bytes:
+    return b"%b%b%d" % (secrets.token_hex(12).encode(), LSN_MARKER, lsn)
 
 
 def _has_code(error: WaybillError, code: str) -> bool:
@@ -71,10 +71,6 @@ def _create_unknown_error(commit_id: bytes, cause: WaybillError) -> OutcomeUnkno
     error = OutcomeUnknownError(commit_id)
     error.__cause__ = cause
     return error
-
-
-def _create_unfenced_error(cause: WaybillError) -> DisconnectedError:
-    return DisconnectedError(f"the schema change may have applied, or may apply later: {cause}")
 
 
 def create_unsent_error(commit_id: bytes | None, cause: WaybillError) -> WaybillError:
@@ -94,20 +90,15 @@ class Committer:
     def create_commit_id(self) -> bytes:
         return _generate_commit_id(self._router.get_recent_primary_lsn())
 
-    def execute_commits(
-        self, name: bytes, commits: Sequence[Commit], tag: bytes = b""
-    ) -> list[int | WaybillError]:
-        """Pipelines the command `name` for each commit, and returns its LSN or its error.
-
-        The generated ids contain `tag`.
-        """
+    def execute_commits(self, name: bytes, commits: Sequence[Commit]) -> list[int | WaybillError]:
+        """Pipelines the command `name` for each commit, and returns its LSN or its error."""
         commit_ids = [None if key is None else encode_key(key) for key, _ in commits]
         check_commit_ids(commit_ids)
         try:
             recent_lsn = self._router.get_recent_primary_lsn()
         except WaybillError as error:
             return [create_unsent_error(commit_id, error) for commit_id in commit_ids]
-        identities = [self._identify_commit(commit_id, recent_lsn, tag) for commit_id in commit_ids]
+        identities = [self._identify_commit(commit_id, recent_lsn) for commit_id in commit_ids]
         requests = [
             encode_command((name, item.commit_id, b"AFTER", b"%d" % item.after_lsn, *arguments))
             for item, (_, arguments) in zip(identities, commits, strict=True)
@@ -123,54 +114,23 @@ class Committer:
             self._router.record_commit(max(lsns))
         return results
 
-    def execute_drop(self, table_name: bytes) -> int:
-        def execute_attempt(tag: bytes) -> int:
-            [result] = self.execute_commits(b"TABLE.DROP", [(None, [table_name])], tag)
-            if isinstance(result, WaybillError):
-                raise result
-            return result
-
-        return self._retry_with_schema_version(execute_attempt)
-
-    def execute_schema_change(self, change: Sequence[bytes]) -> int:
-        """Sends the idempotent `change`."""
-        try:
-            return self._retry_with_schema_version(lambda tag: self._execute_guarded(tag, change))
-        except ConflictError as error:
-            # A lost attempt may have applied before the change that has caused the conflict.
-            raise _create_unfenced_error(error) from error
-
-    def _retry_with_schema_version(self, execute: Callable[[bytes], int]) -> int:
-        """Calls `execute` with a tag for its id, until that names the table's schema version.
+    def execute_schema_command(self, name: bytes, arguments: Sequence[bytes]) -> int:
+        """Sends the schema command `name` until its `VERSION` is current.
 
         An attempt that outlives this call then cannot undo a later schema command of any client.
         """
-        deadline = time.monotonic() + self._router.monitor.options.retry_timeout
-        version = 0
+        version = self._router.get_recent_primary_lsn()
+        deadline = math.inf
         while True:
-            try:
-                return execute(b"@schema_version=%d" % version)
-            except ConflictError as error:
-                if error.schema_version is None or (version and time.monotonic() >= deadline):
-                    raise
-                version = error.schema_version
-
-    def _execute_guarded(self, tag: bytes, change: Sequence[bytes]) -> int:
-        """Sends `change`, and then fences its attempts that may be in transit."""
-        guard_id = secrets.token_hex(16).encode() + tag
-        request = encode_command((b"TABLE.GUARD", guard_id, *change))
-        [outcome] = self._router.execute_all_on_primary([request])
-        reply: int | WaybillError = outcome.reply
-        if outcome.is_ambiguous:
-            cause = reply
-            if not (isinstance(reply, WaybillError) and reply.is_transient):
-                fence = encode_command((b"COMMIT.RESOLVE", guard_id))
-                cause = self._router.execute_all_on_primary([fence])[0].reply
-            if isinstance(cause, WaybillError):
-                raise _create_unfenced_error(cause) from cause
-        if isinstance(reply, WaybillError):
-            raise reply
-        return reply
+            commit = (None, (b"VERSION", b"%d" % version, *arguments))
+            [result] = self.execute_commits(name, [commit])
+            if not isinstance(result, WaybillError):
+                return result
+            current_version = result.schema_version if isinstance(result, ConflictError) else None
+            if current_version is None or time.monotonic() >= deadline:
+                raise result
+            version = current_version
+            deadline = min(deadline, time.monotonic() + self._router.monitor.options.retry_timeout)
 
     def resolve_commit(self, commit_id: bytes) -> int | None:
         identity = self._unsettled_ids.get(commit_id)
@@ -183,9 +143,9 @@ class Committer:
             raise
         return lsn
 
-    def _identify_commit(self, commit_id: bytes | None, recent_lsn: int, tag: bytes) -> _Identity:
+    def _identify_commit(self, commit_id: bytes | None, recent_lsn: int) -> _Identity:
         if commit_id is None:
-            return _Identity(_generate_commit_id(recent_lsn, tag), recent_lsn, is_from_caller=False)
+            return _Identity(_generate_commit_id(recent_lsn), recent_lsn, is_from_caller=False)
         if (after_lsn := _parse_embedded_lsn(commit_id)) is not None:
             # Any process may have sent it, whichever has created it.
             return _Identity(commit_id, after_lsn, is_repeated=True)

@@ -42,7 +42,7 @@ class ServerError(WaybillError):
     @property
     def schema_version(self) -> int | None:
         """The schema version that the id of a refused schema command must name."""
-        match = re.fullmatch(r"CONFLICT the id must name schema_version=(\d+)", str(self))
+        match = re.fullmatch(r"CONFLICT VERSION .* has schema_version=(\d+)", str(self))
         return int(match[1]) if match else None
 
     @property

@@ -99,11 +99,8 @@ class Session:
                     self._unverified_lsns -= {min_lsn}
             raise
 
-    def execute_schema_change(self, change: Sequence[bytes]) -> int:
-        return self.observe_commit(self.committer.execute_schema_change(change))
-
-    def execute_drop(self, table_name: bytes) -> int:
-        return self.observe_commit(self.committer.execute_drop(table_name))
+    def execute_schema_command(self, name: bytes, arguments: Sequence[bytes]) -> int:
+        return self.observe_commit(self.committer.execute_schema_command(name, arguments))
 
     def execute_commits(self, name: bytes, commits: Sequence[Commit]) -> list[int | WaybillError]:
         results = self.committer.execute_commits(name, commits)

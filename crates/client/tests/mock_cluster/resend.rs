@@ -17,25 +17,22 @@ async fn commit_is_resent_with_the_same_id() {
 }
 
 #[tokio::test]
-async fn schema_change_is_fenced_only_after_a_lost_attempt() {
-    let script = [DISCONNECT, ":7", "$-1", ":8"];
-    let primary = MockNode::start("primary", &script).await;
+async fn schema_change_is_resent_under_its_id() {
+    let primary = MockNode::start("primary", &[DISCONNECT, ":7"]).await;
     let client = Client::connect([&primary.address]).await.unwrap();
-    for expected in 7..=8 {
-        assert_eq!(client.create_table("t", &[], None).await.unwrap(), expected);
-    }
+    assert_eq!(client.create_table("t", &[], None).await.unwrap(), 7);
     let requests = primary.get_requests();
-    let guard_id = requests[2].strip_prefix("COMMIT.RESOLVE ").unwrap();
-    assert_eq!(
-        requests[0],
-        format!("TABLE.GUARD {guard_id} TABLE.CREATE t")
+    assert_eq!(requests, vec![requests[0].clone(); 2]);
+    assert!(requests[0].starts_with("TABLE.GUARD "), "{requests:?}");
+    assert!(
+        requests[0].ends_with("@lsn3 AFTER 3 VERSION 3 TABLE.CREATE t"),
+        "{requests:?}"
     );
-    assert_eq!(requests.len(), 4);
 }
 
 #[tokio::test]
 async fn schema_change_whose_fence_fails_is_ambiguous() {
-    let primary = MockNode::start("primary", &[DISCONNECT, ":7", "-NOPERM"]).await;
+    let primary = MockNode::start("primary", &[DISCONNECT, "-ERR limit", "-NOPERM"]).await;
     let client = Client::connect([&primary.address]).await.unwrap();
     let error = client.create_table("t", &[], None).await.unwrap_err();
     assert!(error.is_ambiguous(), "{error}");
@@ -43,15 +40,16 @@ async fn schema_change_whose_fence_fails_is_ambiguous() {
 
 #[tokio::test]
 async fn schema_commands_name_the_version_of_their_refusal() {
-    let script = ["-CONFLICT the id must name schema_version=5", ":7"].repeat(2);
-    let primary = MockNode::start("primary", &script).await;
+    let conflict =
+        "-CONFLICT VERSION 3 is outdated: table \"schema_version=1\" has schema_version=5";
+    let primary = MockNode::start("primary", &[conflict, ":7"]).await;
     let client = Client::connect([&primary.address]).await.unwrap();
-    assert_eq!(client.create_table("t", &[], None).await.unwrap(), 7);
     assert_eq!(client.drop_table("t").await.unwrap(), 7);
-    for (request, version) in primary.get_requests().iter().zip([0, 5, 0, 5]) {
-        let tag = format!("@schema_version={version}");
-        assert!(request.contains(&tag), "{request}");
-    }
+    let requests = primary.get_requests();
+    assert!(
+        requests[0].ends_with("VERSION 3 t") && requests[1].ends_with("VERSION 5 t"),
+        "{requests:?}"
+    );
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use waybill_protocol::{ColumnType, Comparison, Condition, Error, ExpectedVersion
 
 use super::Span;
 use super::batch::RowDemand;
-use super::columns::{encode_patch, encode_row, parse_value};
+use super::columns::{encode_patch, encode_row};
 use crate::catalog::Table;
 use crate::format::row::append_column;
 
@@ -123,6 +123,6 @@ fn encode_operand(
 ) -> Result<Span, Error> {
     let (index, column) = table.find_column(condition.column, 0)?;
     let start = arena.len();
-    append_column(arena, index, parse_value(column, condition.value)?);
+    append_column(arena, index, column.parse_value(condition.value)?);
     Ok(Span::new(start, arena.len()))
 }

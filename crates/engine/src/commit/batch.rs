@@ -5,9 +5,7 @@ use std::sync::Arc;
 
 use hashbrown::HashTable;
 use waybill_prefetch::prefetch;
-use waybill_protocol::{
-    Arguments, Column, Error, ExpiryBound, LogMode, Operation, TableDefinition,
-};
+use waybill_protocol::{Arguments, Error, Operation, SchemaAction, SchemaCommand};
 use waybill_store::TableId;
 use waybill_wal::Lsn;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -92,11 +90,7 @@ impl CommitId {
 pub(super) enum CommitBody {
     Transaction(Transaction),
     Resolve,
-    CreateTable(Box<TableDefinition>),
-    AddColumn(Span, Box<Column>),
-    SetLogMode(Span, LogMode),
-    DropTable(Span),
-    ExpireRows(Span, ExpiryBound),
+    Schema(Box<SchemaCommand>),
 }
 
 #[derive(Debug)]
@@ -106,6 +100,8 @@ pub(super) struct Transaction {
     pub operations: Range<usize>,
     pub rows: Range<usize>,
     pub reuse: Reuse,
+    /// The version of the catalog that the operations are bound to.
+    pub catalog_version: Lsn,
 }
 
 /// What a commit needs to know about the current state of a row.
@@ -265,45 +261,15 @@ impl CommitBatch {
         }
     }
 
-    /// Adds a `TABLE.CREATE`.
-    pub fn add_create_table(&mut self, definition: TableDefinition) {
-        self.push_commit(None, 0, Ok(CommitBody::CreateTable(Box::new(definition))));
-    }
-
-    /// Adds a `TABLE.ADDCOLUMN`.
-    pub fn add_column(&mut self, table: &[u8], column: Column) {
-        let body = CommitBody::AddColumn(Span::append(&mut self.arena, table), Box::new(column));
-        self.push_commit(None, 0, Ok(body));
-    }
-
-    /// Adds a `TABLE.SETLOG`.
-    pub fn add_set_log_mode(&mut self, table: &[u8], mode: LogMode) {
-        let body = CommitBody::SetLogMode(Span::append(&mut self.arena, table), mode);
-        self.push_commit(None, 0, Ok(body));
-    }
-
-    /// Makes the last command, one of the three above, fail if `id` is in the log.
-    pub fn set_guard_id(&mut self, id: &[u8]) {
-        if let Some(commit) = self.commits.pop() {
-            self.push_commit(Some(id), 0, commit.body);
-        }
-    }
-
-    /// Adds a `TABLE.DROP`.
-    pub fn add_drop_table(&mut self, id: Option<&[u8]>, table: &[u8]) {
-        let body = CommitBody::DropTable(Span::append(&mut self.arena, table));
-        self.push_commit(id, xxh3_64_with_seed(table, 1), Ok(body));
-    }
-
-    /// Adds a `TABLE.EXPIRE`.
-    pub fn add_expiry(&mut self, id: Option<&[u8]>, table: &[u8], bound: ExpiryBound) {
-        let (seed, value) = match bound {
-            ExpiryBound::Age(age) => (2, age.as_nanos()),
-            ExpiryBound::BeforeLsn(lsn) => (3, lsn.into()),
-        };
-        let fingerprint = xxh3_64_with_seed(&value.to_le_bytes(), xxh3_64_with_seed(table, seed));
-        let body = CommitBody::ExpireRows(Span::append(&mut self.arena, table), bound);
-        self.push_commit(id, fingerprint, Ok(body));
+    /// Adds a command that changes a whole table.
+    pub fn add_schema_command(&mut self, mut command: Box<SchemaCommand>) {
+        let (id, after_lsn) = (command.id.take(), command.after_lsn);
+        self.push_commit(
+            id.as_deref(),
+            command.fingerprint,
+            Ok(CommitBody::Schema(command)),
+        );
+        self.set_after_lsn(after_lsn);
     }
 
     /// Starts loading the batch into the CPU cache. The processor follows a long list by itself.
@@ -339,10 +305,10 @@ impl CommitBatch {
     /// Commits that free space or settle an outcome with little log are allowed to use the reserve.
     pub(super) fn is_allowed_on_low_disk(&self, body: &CommitBody, access: ReserveAccess) -> bool {
         match body {
-            CommitBody::DropTable(_) => true,
+            CommitBody::Schema(command) if command.action == SchemaAction::DropTable => true,
             _ if access == ReserveAccess::Drops => false,
             CommitBody::Resolve => access == ReserveAccess::All,
-            CommitBody::ExpireRows(..) => true,
+            CommitBody::Schema(command) => matches!(command.action, SchemaAction::ExpireRows(_)),
             CommitBody::Transaction(Transaction {
                 import: None,
                 operations,
@@ -416,6 +382,7 @@ impl CommitBatch {
             operations: first_operation..self.operations.len(),
             rows: first_row..self.rows.len(),
             reuse: Reuse::Never,
+            catalog_version: catalog.get_version(),
         })
     }
 

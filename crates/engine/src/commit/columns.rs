@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use waybill_protocol::limits::{MAX_COLUMN_COUNT, MAX_MERGED_VALUE_BYTES, MAX_ROW_BYTES};
-use waybill_protocol::{Arguments, Assignments, Column, ColumnType, Error, Quoted, parse_integer};
+use waybill_protocol::{Arguments, Assignments, Error};
 
 use crate::catalog::Table;
 use crate::format::patch::{Assignment, append_assignment};
@@ -67,7 +67,7 @@ fn bind_columns<'a>(
     while let (Some(name), Some(argument)) = (pairs.next(), pairs.next()) {
         let (index, column) =
             table.find_column(name, columns.last().map_or(0, |last| last.0 + 1))?;
-        let value = parse_value(column, argument)?;
+        let value = column.parse_value(argument)?;
         row_bytes += measure_value(value);
         columns.push((index, Some(value)));
     }
@@ -79,38 +79,16 @@ fn bind_columns<'a>(
         if let Some(pair) = columns.windows(2).find(|pair| pair[0].0 == pair[1].0) {
             return Err(Error::invalid(format_args!(
                 "column {} is given twice",
-                table.definition.columns[pair[0].0].name
+                table
+                    .get_column(pair[0].0)
+                    .expect("the column was found")
+                    .name
             )));
         }
     }
     check_row_bytes(row_bytes)?;
     columns.iter().copied().for_each(append);
     Ok(())
-}
-
-/// Converts an argument to the type of `column`.
-#[inline(always)]
-pub fn parse_value<'a>(column: &Column, argument: &'a [u8]) -> Result<Value<'a>, Error> {
-    let value = match column.column_type {
-        ColumnType::Int => parse_integer(argument).map(Value::Integer),
-        ColumnType::Text => (argument.is_ascii() || str::from_utf8(argument).is_ok())
-            .then_some(Value::Bytes(argument)),
-        ColumnType::Bytes => Some(Value::Bytes(argument)),
-    };
-    value.ok_or_else(|| reject_value(column, argument))
-}
-
-#[cold]
-fn reject_value(column: &Column, argument: &[u8]) -> Error {
-    let expected = match column.column_type {
-        ColumnType::Int => "a signed 64-bit integer",
-        _ => "valid UTF-8",
-    };
-    let (name, column_type) = (&column.name, column.column_type.as_str());
-    Error::invalid(format_args!(
-        "column {name} has type {column_type}, and {} is not {expected}",
-        Quoted(argument)
-    ))
 }
 
 /// Checks that the values of `row`, an update of `old_row`, add up to at most [`MAX_ROW_BYTES`]. If an

@@ -90,7 +90,7 @@ impl Conflict {
             let operation =
                 operations.get(index.checked_sub(transaction.import.is_some().into())?)?;
             let slot = &batch.rows[transaction.rows.start + operation.row_index];
-            let table = catalog.get_table(slot.table)?.definition.name.as_bytes();
+            let table = catalog.get_table(slot.table)?.name.as_bytes();
             Some((table, slot.key.get_bytes(&batch.arena)))
         };
         match find_row() {

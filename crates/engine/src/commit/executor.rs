@@ -9,6 +9,7 @@ use super::Span;
 use super::action::BoundAction;
 use super::batch::{CommitBatch, RowDemand, RowSlot, Transaction};
 use super::columns::check_row_size;
+use super::rebind::reject_dropped_table;
 use super::recent_writes::RecentWrites;
 use super::speculation::{Reuse, RowEffect};
 use crate::catalog::Catalog;
@@ -101,14 +102,14 @@ impl Executor {
             }
             let slot = &slots[operation.row_index];
             let Some(table) = context.catalog.get_table(slot.table) else {
-                return Err(Error::invalid("no such table: it was dropped").at_operation(index));
+                return Err(reject_dropped_table(index));
             };
             skip_count = self
                 .execute_action(context, slots, operation.row_index, operation.action)
                 .map_err(|error| {
                     error.at_row(
                         index,
-                        table.definition.name.as_bytes(),
+                        table.name.as_bytes(),
                         slot.key.get_bytes(&batch.arena),
                     )
                 })?;
@@ -320,7 +321,7 @@ impl Executor {
             }
             BoundAction::CheckColumnCount(expected) => {
                 let table = context.catalog.get_table(slot.table);
-                let count = table.map_or(0, |table| table.definition.columns.len());
+                let count = table.map_or(0, |table| table.iter_columns().count());
                 if count != expected as usize {
                     return conflict(&format!("the table has {count} columns"));
                 }

@@ -1,10 +1,12 @@
 //! Orders the writes of a primary and turns them into frames.
 
+mod schema;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use waybill_protocol::{Error, ErrorCode, ExpiryBound, LogMode, Quoted};
+use waybill_protocol::{Error, ErrorCode, Quoted};
 use waybill_store::{Store, TableId};
 use waybill_wal::{BatchBuilder, FrameBatch, Log, LogPosition, Lsn};
 
@@ -15,15 +17,12 @@ use super::conflicts::Conflicts;
 use super::executor::{ExecutionContext, Executor, LaterWrites, MAX_WORK_BYTES};
 use super::imports::OpenImports;
 use super::recent_writes::{PrefetchPins, RecentWrites};
-use super::schema_versions::SchemaVersions;
 use super::uptime::UptimeClock;
 use super::{Completion, Outcome, Submission, WriteRequest};
 use crate::DatabaseOptions;
-use crate::catalog::{Catalog, SchemaPlan};
+use crate::catalog::Catalog;
 use crate::disk_space::ReserveAccess;
 use crate::format::payload::{CommitHeader, FENCED_FINGERPRINT, Payload, append_commit};
-use crate::format::record::Record;
-use crate::format::schema::SchemaChange;
 use crate::pipeline::MAX_UNREPORTED_DELAY;
 use crate::replay::{CommitTimes, ImportStager, ReplayState};
 
@@ -75,7 +74,6 @@ pub struct Sequencer {
     log_offset: u64,
     /// The catalog after the last sequenced commit, which may not be applied yet.
     catalog: Arc<Catalog>,
-    schema_versions: SchemaVersions,
     recent_writes: RecentWrites,
     conflicts: Conflicts,
     executor: Executor,
@@ -105,7 +103,6 @@ impl Sequencer {
             builder: BatchBuilder::new(position),
             log_offset: 0,
             catalog: state.catalog.clone(),
-            schema_versions: SchemaVersions::new(position.lsn, now),
             recent_writes: RecentWrites::new(
                 state.commit_lsn,
                 options.get_memory_plan().get_recent_writes_bytes(),
@@ -445,17 +442,7 @@ impl Sequencer {
         {
             input.check_disk_space()?;
         }
-        if let Some(id) = &commit.id {
-            let id = id.text.get_bytes(&batch.arena);
-            (self.schema_versions).check_command(&self.catalog, body, id, &batch.arena)?;
-        }
-        // The id of `TABLE.GUARD` is only looked up, as a repeated definition has no frame for it.
-        let logged_id = match body {
-            CommitBody::CreateTable(_) | CommitBody::AddColumn(..) | CommitBody::SetLogMode(..) => {
-                None
-            }
-            _ => commit.id.as_ref(),
-        };
+        let logged_id = commit.id.as_ref();
         let header = CommitHeader {
             unix_time_us: input.unix_time.as_micros() as u64,
             uptime_ms: self.uptime_ms,
@@ -481,29 +468,8 @@ impl Sequencer {
                 result?
             }
             CommitBody::Resolve => append_commit(&mut self.builder, header, &[]).1,
-            CommitBody::CreateTable(definition) => {
-                self.commit_schema_plan(self.catalog.plan_create_table(definition)?, header)
-            }
-            CommitBody::AddColumn(table, column) => self.commit_schema_plan(
-                self.catalog
-                    .plan_add_column(table.get_bytes(&batch.arena), column)?,
-                header,
-            ),
-            CommitBody::ExpireRows(table, bound) => {
-                self.commit_expiry(table.get_bytes(&batch.arena), *bound, header)?
-            }
-            CommitBody::SetLogMode(table, mode) => {
-                self.commit_log_mode(table.get_bytes(&batch.arena), *mode, header)?
-            }
-            CommitBody::DropTable(table) => {
-                let table = (self.catalog.find_table(table.get_bytes(&batch.arena)))
-                    .inspect_err(|_| self.schema_versions.record_command(body, &batch.arena))?
-                    .id;
-                self.imports.abort_imports_into(&mut self.builder, table);
-                self.commit_schema_plan(SchemaPlan::Change(SchemaChange::DropTable(table)), header)
-            }
+            CommitBody::Schema(command) => self.commit_schema_command(input, command, header)?,
         };
-        self.schema_versions.record_command(body, &batch.arena);
         if let Some(CommitId {
             row, fingerprint, ..
         }) = logged_id
@@ -531,6 +497,9 @@ impl Sequencer {
         transaction: &Transaction,
         mut header: CommitHeader<'_>,
     ) -> Result<Lsn, Error> {
+        if transaction.catalog_version != self.catalog.get_version() {
+            batch.rebind_transaction(transaction, &self.catalog)?;
+        }
         let mut import = None;
         if let Some((import_id, part_count)) = transaction.import {
             self.imports
@@ -569,69 +538,6 @@ impl Sequencer {
             &mut self.recent_writes,
         );
         Ok(commit_lsn)
-    }
-
-    fn commit_expiry(
-        &mut self,
-        table: &[u8],
-        bound: ExpiryBound,
-        header: CommitHeader<'_>,
-    ) -> Result<Lsn, Error> {
-        let table = self.catalog.find_table(table)?.id;
-        let expiry_lsn = match bound {
-            ExpiryBound::Age(age) => self.commit_times.find_expiry_lsn(self.uptime_ms, age),
-            ExpiryBound::BeforeLsn(lsn) => lsn,
-        };
-        let next_lsn = self.builder.get_last().lsn + 1;
-        if expiry_lsn > next_lsn {
-            return Err(Error::invalid(format_args!(
-                "BEFORE {expiry_lsn} is above the next LSN, {next_lsn}"
-            )));
-        }
-        if let Some(import_id) = self.imports.find_oldest_import_into(table)
-            && import_id < expiry_lsn
-        {
-            let message = format_args!(
-                "the open import {import_id} can have rows with a version below {expiry_lsn}"
-            );
-            return Err(Error::new(ErrorCode::TryAgain, message));
-        }
-        self.recent_writes.record_expiry(table, expiry_lsn);
-        let change = SchemaChange::ExpireRows(table, expiry_lsn);
-        Ok(self.commit_schema_plan(SchemaPlan::Change(change), header))
-    }
-
-    fn commit_log_mode(
-        &mut self,
-        table: &[u8],
-        mode: LogMode,
-        header: CommitHeader<'_>,
-    ) -> Result<Lsn, Error> {
-        let table_id = self.catalog.find_table(table)?.id;
-        if mode == LogMode::Rows
-            && let Some(import_id) = self.imports.find_merging_import(table_id)
-        {
-            let message = format_args!(
-                "the open import {import_id} merges into the table; it must commit or abort before the table can log whole rows"
-            );
-            return Err(Error::new(ErrorCode::TryAgain, message));
-        }
-        Ok(self.commit_schema_plan(self.catalog.plan_set_log_mode(table, mode)?, header))
-    }
-
-    fn commit_schema_plan(&mut self, plan: SchemaPlan, header: CommitHeader<'_>) -> Lsn {
-        let change = match plan {
-            SchemaPlan::Change(change) => change,
-            SchemaPlan::Repeated(lsn) => return lsn,
-        };
-        let mut records = Vec::new();
-        Record::Schema(Box::new(change.clone())).encode(&mut records);
-        let (_, lsn) = append_commit(&mut self.builder, header, &records);
-        self.recent_writes.record_schema_change(lsn);
-        Arc::make_mut(&mut self.catalog)
-            .apply_change(&change, lsn)
-            .expect("the change was planned on this catalog");
-        lsn
     }
 }
 

@@ -8,8 +8,10 @@ use super::{Decoder, FormatError, append_bytes, append_varint};
 const PUT: u8 = 1;
 const DELETE: u8 = 2;
 const DELETE_RANGE: u8 = 3;
-const SCHEMA: u8 = 4;
+/// Only segment versions 1 to 3 have it.
+const POSTCARD_SCHEMA: u8 = 4;
 const MERGE: u8 = 5;
+const SCHEMA: u8 = 6;
 
 /// One effect of a transaction.
 #[derive(Debug, PartialEq, Eq)]
@@ -50,8 +52,7 @@ impl<'a> Record<'a> {
             } => (DELETE_RANGE, table, from, Some(before)),
             Self::Schema(ref change) => {
                 output.push(SCHEMA);
-                let bytes = postcard::to_stdvec(change).expect("a schema change is serializable");
-                return append_bytes(output, &bytes);
+                return append_bytes(output, &change.encode());
             }
         };
         output.push(kind);
@@ -68,9 +69,12 @@ impl<'a> Record<'a> {
         let kind = decoder.take_byte()?;
         match kind {
             PUT | MERGE | DELETE | DELETE_RANGE => {}
-            SCHEMA => {
-                let change = postcard::from_bytes(decoder.take_bytes()?);
-                return change.map(Self::Schema).map_err(FormatError::invalid);
+            SCHEMA | POSTCARD_SCHEMA => {
+                let change = match kind {
+                    SCHEMA => SchemaChange::decode(decoder.take_bytes()?),
+                    _ => SchemaChange::decode_postcard(decoder.take_bytes()?),
+                };
+                return Ok(Self::Schema(change?.into()));
             }
             _ => {
                 return Err(FormatError::invalid(format_args!(

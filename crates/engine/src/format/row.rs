@@ -1,27 +1,13 @@
 //! A row is its non-null columns in ascending index order. Each is a varint of
 //! `index << 1 | is_bytes`, followed by a zigzag varint or by a length and bytes.
 
+pub use waybill_protocol::Value;
+
 use super::{Decoder, FormatError, append_bytes, append_varint};
 
 /// The index of the [trailer](super::trailer), which follows all columns.
 pub(crate) const TRAILER_INDEX: usize = 8191;
 const VALID_ROW_REASON: &str = "the engine encoded this checksummed row";
-
-/// The value of a non-null column. Values of one type are ordered as `cmp` defines.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Value<'a> {
-    /// An `INT`.
-    Integer(i64),
-    /// A `TEXT` or `BYTES`.
-    Bytes(&'a [u8]),
-}
-
-impl Value<'_> {
-    #[inline]
-    pub(crate) fn is_bytes(self) -> bool {
-        matches!(self, Self::Bytes(_))
-    }
-}
 
 #[inline]
 pub(super) fn append_value(output: &mut Vec<u8>, value: Value<'_>) {

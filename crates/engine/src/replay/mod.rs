@@ -11,6 +11,7 @@ mod chain;
 mod commit_times;
 mod imports;
 mod state;
+mod stored_state;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -451,8 +452,7 @@ impl Replayer {
     fn apply_schema_change(&mut self, change: &SchemaChange, lsn: Lsn) -> Result<(), FormatError> {
         Arc::make_mut(&mut self.state.catalog).apply_change(change, lsn)?;
         match change {
-            SchemaChange::CreateTable(id, definition)
-            | SchemaChange::CreateVersion1Table(id, definition) => {
+            SchemaChange::CreateTable(id, definition, _) => {
                 let key_prefix = definition
                     .key_prefix_length
                     .map_or(KeyPrefix::Delimiter, KeyPrefix::Fixed);
@@ -464,7 +464,9 @@ impl Replayer {
                     },
                 );
             }
-            SchemaChange::AddColumn(..) | SchemaChange::SetLogMode(..) => {}
+            SchemaChange::AddColumn(..)
+            | SchemaChange::SetLogMode(..)
+            | SchemaChange::RaiseVersion(_) => {}
             SchemaChange::ExpireRows(id, expiry_lsn) => {
                 self.writer.expire_rows(*id, *expiry_lsn, lsn)
             }

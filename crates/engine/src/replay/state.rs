@@ -39,7 +39,7 @@ impl Epoch {
 }
 
 /// The result of replaying the log through `position`, without the rows.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct ReplayState {
     /// The last replayed frame.
     pub position: LogPosition,
@@ -49,13 +49,11 @@ pub struct ReplayState {
     pub epochs: Vec<Epoch>,
     pub membership: Option<LoggedMembership>,
     pub commit_ids: CommitIdExpiry,
-    /// Stored apart, because format version 1 lacks it.
-    #[serde(skip)]
     pub commit_times: CommitTimes,
 }
 
 /// The metadata of a checkpoint.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct CheckpointMetadata {
     pub state: ReplayState,
     /// The ids of the imports that are open at `state.position`.
@@ -81,39 +79,6 @@ impl CheckpointMetadata {
             open_imports: Vec::new(),
             replay_after: origin,
         }
-    }
-
-    /// Encodes the fields of format version 1, and then the newer ones.
-    pub fn encode(&self) -> Vec<u8> {
-        let parts = (
-            self,
-            &self.state.commit_times,
-            &self.state.catalog.patched_tables,
-        );
-        match &self.state.membership {
-            Some(logged) => postcard::to_stdvec(&(parts, &logged.membership.process_ids)),
-            None => postcard::to_stdvec(&parts),
-        }
-        .expect("checkpoint metadata is serializable")
-    }
-
-    /// Format version 1 ends after the first part.
-    pub(crate) fn decode_bytes(bytes: &[u8]) -> postcard::Result<Self> {
-        let (mut metadata, mut rest): (Self, _) = postcard::take_from_bytes(bytes)?;
-        if !metadata.state.catalog.is_consistent() {
-            return Err(postcard::Error::DeserializeBadEncoding);
-        }
-        if !rest.is_empty() {
-            (metadata.state.commit_times, rest) = postcard::take_from_bytes(rest)?;
-            (
-                Arc::make_mut(&mut metadata.state.catalog).patched_tables,
-                rest,
-            ) = postcard::take_from_bytes(rest)?;
-        }
-        if let Some(logged) = &mut metadata.state.membership {
-            logged.membership.decode_process_ids(rest)?;
-        }
-        Ok(metadata)
     }
 
     /// `directory` names the store in errors.

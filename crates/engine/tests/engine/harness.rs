@@ -146,13 +146,9 @@ impl Primary {
                 batch.add_commit(view.get_schema(), id, operations)
             }
             Command::ResolveCommit { id, .. } => batch.add_resolve(id),
-            Command::CreateTable(definition) => batch.add_create_table(definition),
-            Command::AddColumn { table, column } => batch.add_column(table, column),
-            Command::ExpireRows {
-                id, table, bound, ..
-            } => batch.add_expiry(id, table, bound),
-            Command::SetLogMode { table, mode } => batch.add_set_log_mode(table, mode),
-            Command::DropTable { id, table, .. } => batch.add_drop_table(id, table),
+            Command::ChangeSchema(command) | Command::DropSchemaObject(command) => {
+                batch.add_schema_command(command)
+            }
             Command::BeginImport => return Ok(WriteRequest::BeginImport),
             Command::AbortImport { import_id } => return Ok(WriteRequest::AbortImport(import_id)),
             Command::AddImportPart {

@@ -16,5 +16,6 @@ mod operations;
 mod patches;
 mod reconciliation;
 mod recovery;
+mod schema_versions;
 mod scrub;
 mod threads;

@@ -49,7 +49,7 @@ pub fn submit_command(database: &Database, command: &str) -> PendingOutcomes {
     let catalog = Arc::clone(database.get_view().get_schema());
     let mut batch = CommitBatch::default();
     match Command::parse(parser.get_arguments(&request)).unwrap() {
-        Command::CreateTable(definition) => batch.add_create_table(definition),
+        Command::ChangeSchema(command) => batch.add_schema_command(command),
         Command::Commit { id, operations, .. } => batch.add_commit(&catalog, id, operations),
         Command::BeginImport => return database.submit(WriteRequest::BeginImport),
         Command::AddImportPart {

@@ -24,7 +24,7 @@ pub use self::blocking::BlockingReads;
 use self::blocking::ReadLimit;
 pub use self::deferred::DeferredRead;
 use self::group::{Group, StartedRead};
-pub use self::rows::{write_columns, write_value};
+pub use self::rows::write_columns;
 use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
 use crate::counters;
 

@@ -1,7 +1,7 @@
 //! Encodes stored rows for a reply.
 
-use waybill_engine::{Table, Value, decode_row};
-use waybill_protocol::{ReplyWriter, TableDefinition};
+use waybill_engine::Table;
+use waybill_protocol::ReplyWriter;
 
 /// Writes the key, the version and the columns of `row`.
 pub fn write_row(
@@ -15,25 +15,16 @@ pub fn write_row(
     writer.begin_array(3);
     writer.write_bytes(key);
     writer.write_integer(version);
-    write_columns(writer, &table.definition, row);
+    write_columns(writer, table, row);
 }
 
 /// Writes the map of the non-null columns of `row`.
 #[inline(always)]
-pub fn write_columns(writer: &mut ReplyWriter<'_>, table: &TableDefinition, row: &[u8]) {
-    let columns = decode_row(row);
+pub fn write_columns(writer: &mut ReplyWriter<'_>, table: &Table, row: &[u8]) {
+    let columns = table.decode_row(row);
     writer.begin_map(columns.clone().count());
-    for (index, value) in columns {
-        writer.write_bytes(table.columns[index].name.as_bytes());
-        write_value(writer, value);
-    }
-}
-
-/// Writes the value of a column.
-#[inline(always)]
-pub fn write_value(writer: &mut ReplyWriter<'_>, value: Value<'_>) {
-    match value {
-        Value::Integer(integer) => writer.write_decimal(integer),
-        Value::Bytes(bytes) => writer.write_bytes(bytes),
+    for (_, column, value) in columns {
+        writer.write_bytes(column.name.as_bytes());
+        writer.write_value(column.column_type, value);
     }
 }

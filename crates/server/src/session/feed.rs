@@ -3,16 +3,15 @@
 use std::io;
 
 use tokio::time::{Instant, timeout_at};
-use waybill_engine::{Change, FeedSink, decode_patch};
+use waybill_engine::{Change, FeedSink, Table, decode_patch};
 use waybill_protocol::{
-    Column, Error, FeedCursor, FeedRequest, ProtocolVersion, ReplyWriter, TableDefinition,
-    UnsizedArray,
+    Column, Error, FeedCursor, FeedRequest, ProtocolVersion, ReplyWriter, UnsizedArray,
 };
 
 use super::{Failure, Session};
 use crate::budget::SMALL_BUFFER_BYTES;
 use crate::io_threads::spawn_blocking;
-use crate::read::{write_columns, write_value};
+use crate::read::write_columns;
 
 /// A page ends once its encoding has reached this length.
 const MAX_PAGE_BYTES: usize = 1 << 20;
@@ -116,29 +115,24 @@ impl Page {
     fn begin_row_change(
         &mut self,
         kind: &str,
-        table: &TableDefinition,
+        table: &Table,
         key: &[u8],
         version: u64,
     ) -> ReplyWriter<'_> {
-        let mut writer = self.begin_change(kind, table, 3);
+        let mut writer = self.begin_change(kind, &table.name, 3);
         writer.write_bytes(key);
         writer.write_integer(version);
         writer
     }
 
     /// Starts a change that has `field_count` fields after the name of its table.
-    fn begin_change(
-        &mut self,
-        kind: &str,
-        table: &TableDefinition,
-        field_count: usize,
-    ) -> ReplyWriter<'_> {
+    fn begin_change(&mut self, kind: &str, table: &str, field_count: usize) -> ReplyWriter<'_> {
         self.changes.as_mut().expect("a transaction has begun").1 += 1;
         self.remaining_change_count = self.remaining_change_count.saturating_sub(1);
         let mut writer = self.get_writer();
         writer.begin_array(2 + field_count);
         writer.write_bytes(kind.as_bytes());
-        writer.write_bytes(table.name.as_bytes());
+        writer.write_bytes(table.as_bytes());
         writer
     }
 }
@@ -193,27 +187,31 @@ impl FeedSink for Page {
                 patch,
             } => {
                 let mut writer = self.begin_row_change("merge", table, key, version);
-                writer.begin_map(decode_patch(patch).count());
-                for (index, value) in decode_patch(patch) {
-                    writer.write_bytes(table.columns[index].name.as_bytes());
+                let assignments = decode_patch(patch)
+                    .filter_map(|(id, value)| Some((table.get_column(id)?, value)));
+                writer.begin_map(assignments.clone().count());
+                for (column, value) in assignments {
+                    writer.write_bytes(column.name.as_bytes());
                     match value {
-                        Some(value) => write_value(&mut writer, value),
+                        Some(value) => writer.write_value(column.column_type, value),
                         None => writer.write_null(),
                     }
                 }
             }
-            Change::Delete { table, key } => self.begin_change("delete", table, 1).write_bytes(key),
+            Change::Delete { table, key } => {
+                self.begin_change("delete", &table.name, 1).write_bytes(key)
+            }
             Change::DeleteRange {
                 table,
                 from,
                 before,
             } => {
-                let mut writer = self.begin_change("delete_range", table, 2);
+                let mut writer = self.begin_change("delete_range", &table.name, 2);
                 writer.write_bytes(from);
                 writer.write_bytes(before);
             }
             Change::CreateTable(table) => {
-                let mut writer = self.begin_change("create_table", table, 2);
+                let mut writer = self.begin_change("create_table", &table.name, 2);
                 writer.begin_map(table.columns.len());
                 for column in &table.columns {
                     write_column_definition(&mut writer, column);
@@ -224,13 +222,16 @@ impl FeedSink for Page {
                 }
             }
             Change::AddColumn(table, column) => {
-                write_column_definition(&mut self.begin_change("add_column", table, 2), column);
+                write_column_definition(
+                    &mut self.begin_change("add_column", &table.name, 2),
+                    column,
+                );
             }
             Change::Expire { table, before_lsn } => self
-                .begin_change("expire", table, 1)
+                .begin_change("expire", &table.name, 1)
                 .write_integer(before_lsn),
             Change::DropTable(table) => {
-                self.begin_change("drop_table", table, 0);
+                self.begin_change("drop_table", &table.name, 0);
             }
         }
     }

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use waybill_engine::{CommitBatch, Database, WriteRequest};
-use waybill_protocol::{Arguments, Command, Error, Hello, OwnedArguments, Quoted, ReplyWriter};
+use waybill_protocol::{Arguments, Command, Error, Hello, OwnedArguments, ReplyWriter};
 use waybill_replication::{AdminCommand, PromoteOptions};
 
 use self::compatibility::UnsupportedModes;
@@ -166,47 +166,8 @@ impl<'a> Session<'a> {
                 batch.add_resolve(id);
                 batch.set_after_lsn(after_lsn);
             }
-            Command::CreateTable(definition) => {
-                self.commit_alone(|_, batch| batch.add_create_table(definition))
-                    .await?
-            }
-            Command::AddColumn { table, column } => {
-                self.commit_alone(|_, batch| batch.add_column(table, column))
-                    .await?
-            }
-            Command::SetLogMode { table, mode } => {
-                self.commit_alone(|_, batch| batch.add_set_log_mode(table, mode))
-                    .await?
-            }
-            Command::GuardSchemaChange { id, change } => {
-                self.commit_guarded_change(id, change).await?
-            }
-            Command::DropTable {
-                id,
-                after_lsn,
-                table,
-            } => {
-                let client = &self.slot.client;
-                tracing::info!(table = %Quoted(table), %client, "TABLE.DROP requested");
-                self.commit_alone(|_, batch| {
-                    batch.add_drop_table(id, table);
-                    batch.set_after_lsn(after_lsn);
-                })
-                .await?
-            }
-            Command::ExpireRows {
-                id,
-                after_lsn,
-                table,
-                bound,
-            } => {
-                let client = &self.slot.client;
-                tracing::info!(table = %Quoted(table), ?bound, %client, "TABLE.EXPIRE requested");
-                self.commit_alone(|_, batch| {
-                    batch.add_expiry(id, table, bound);
-                    batch.set_after_lsn(after_lsn);
-                })
-                .await?
+            Command::ChangeSchema(command) | Command::DropSchemaObject(command) => {
+                self.change_schema(command).await?
             }
             Command::BeginImport => self.submit(WriteRequest::BeginImport)?,
             Command::AddImportPart {

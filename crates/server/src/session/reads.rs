@@ -224,7 +224,7 @@ impl Session<'_> {
     pub(super) async fn list_tables(&mut self, name: Option<&[u8]>) -> Result<(), Failure> {
         let view = self.get_database().await?.get_view();
         let mut tables: Vec<_> = view.get_schema().list_tables().collect();
-        tables.retain(|table| name.is_none_or(|name| table.definition.name.as_bytes() == name));
+        tables.retain(|table| name.is_none_or(|name| table.name.as_bytes() == name));
         let mut reservation = self.transport.replies.create_reservation();
         let mut output = Vec::new();
         let mut writer = ReplyWriter::new(&mut output, self.transport.replies.version);
@@ -233,9 +233,9 @@ impl Session<'_> {
         writer.begin_array(tables.len());
         for table in tables {
             writer.begin_array(2);
-            writer.write_bytes(table.definition.name.as_bytes());
-            writer.begin_map(table.definition.columns.len());
-            for column in &table.definition.columns {
+            writer.write_bytes(table.name.as_bytes());
+            writer.begin_map(table.iter_columns().count());
+            for (_, column) in table.iter_columns() {
                 write_column_definition(&mut writer, column);
             }
             reservation.reserve_reply(writer.get_offset())?;

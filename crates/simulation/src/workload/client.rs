@@ -125,12 +125,8 @@ impl Client {
                     batch.add_commit(view.get_schema(), id, operations)
                 }
                 protocol::Command::ResolveCommit { id, .. } => batch.add_resolve(id),
-                protocol::Command::CreateTable(definition) => batch.add_create_table(definition),
-                protocol::Command::AddColumn { table, column } => batch.add_column(table, column),
-                protocol::Command::ExpireRows {
-                    id, table, bound, ..
-                } => batch.add_expiry(id, table, bound),
-                protocol::Command::DropTable { id, table, .. } => batch.add_drop_table(id, table),
+                protocol::Command::ChangeSchema(command)
+                | protocol::Command::DropSchemaObject(command) => batch.add_schema_command(command),
                 command => unreachable!("{command:?} is not a commit"),
             });
             attempts.push(Attempt {

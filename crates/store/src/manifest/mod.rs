@@ -17,7 +17,7 @@ pub(crate) const MANIFEST_NAME: &str = "manifest";
 
 const FORMAT: SealedFormat = SealedFormat {
     magic: *b"WBMANFST",
-    version: 2,
+    version: 3,
 };
 
 #[derive(Clone, Default, Serialize, Deserialize)]

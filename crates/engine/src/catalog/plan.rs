@@ -1,0 +1,144 @@
+//! Decides what a schema command changes.
+//!
+//! An attempt whose client has given up can arrive at any later time. With `VERSION`, it changes
+//! nothing if a command that it could undo has a higher LSN. Only those count, so that other
+//! commands on the table do not starve it.
+
+use waybill_protocol::limits::{MAX_COLUMN_COUNT, MAX_TABLE_COUNT, MAX_TOTAL_COLUMN_COUNT};
+use waybill_protocol::{
+    Column, Error, ErrorCode, LogMode, Quoted, SCHEMA_VERSION_FIELD, SchemaAction, SchemaCommand,
+    TableDefinition,
+};
+use waybill_wal::Lsn;
+
+use super::{Catalog, Table, count_columns};
+use crate::format::schema::SchemaChange;
+
+/// What the sequencer must do for a schema command.
+pub(crate) enum SchemaPlan {
+    Change(SchemaChange),
+    /// The command repeats the commit with this LSN.
+    Repeated(Lsn),
+}
+
+impl Catalog {
+    /// Plans any `command` but `TABLE.EXPIRE`, whose bound depends on the sequencer's clock.
+    pub(crate) fn plan_command(&self, command: &SchemaCommand) -> Result<SchemaPlan, Error> {
+        let table = match (self.find_table(&command.table), &command.action) {
+            (Err(_), SchemaAction::CreateTable(definition)) => {
+                check_version(command, self.get_absent_version(&command.table))?;
+                return self.plan_create_table(definition).map(SchemaPlan::Change);
+            }
+            (table, _) => table?,
+        };
+        let (change, version) = match &command.action {
+            SchemaAction::CreateTable(definition) => {
+                return find_definition(table, definition).map(SchemaPlan::Repeated);
+            }
+            SchemaAction::AddColumn(column) => match find_column_definition(table, column)? {
+                Some(lsn) => return Ok(SchemaPlan::Repeated(lsn)),
+                None => (self.plan_add_column(table, column)?, table.created_lsn),
+            },
+            &SchemaAction::SetLogMode(mode) => (
+                SchemaChange::SetLogMode(table.id, mode),
+                if mode == table.log_mode {
+                    0
+                } else {
+                    table.log_mode_lsn
+                },
+            ),
+            SchemaAction::DropTable => (SchemaChange::DropTable(table.id), table.schema_version),
+            SchemaAction::ExpireRows(_) => unreachable!("the sequencer plans an expiry"),
+        };
+        check_version(command, version)?;
+        Ok(SchemaPlan::Change(change))
+    }
+
+    /// Returns the table of a `TABLE.EXPIRE`.
+    pub(crate) fn find_expiring_table(&self, command: &SchemaCommand) -> Result<&Table, Error> {
+        let table = self.find_table(&command.table)?;
+        check_version(command, table.created_lsn).map(|()| table)
+    }
+
+    fn plan_create_table(&self, definition: &TableDefinition) -> Result<SchemaChange, Error> {
+        if self.tables.len() == MAX_TABLE_COUNT {
+            return Err(Error::invalid(format_args!(
+                "a database has at most {MAX_TABLE_COUNT} tables"
+            )));
+        }
+        self.check_total_column_count(definition.columns.len())?;
+        let id = self.last_table_id + 1;
+        Ok(SchemaChange::CreateTable(
+            id,
+            definition.clone(),
+            LogMode::Changes,
+        ))
+    }
+
+    fn plan_add_column(&self, table: &Table, column: &Column) -> Result<SchemaChange, Error> {
+        if table.columns.len() == MAX_COLUMN_COUNT {
+            return Err(Error::invalid(format_args!(
+                "a table has at most {MAX_COLUMN_COUNT} columns"
+            )));
+        }
+        self.check_total_column_count(1)?;
+        Ok(SchemaChange::AddColumn(table.id, column.clone()))
+    }
+
+    fn check_total_column_count(&self, added_count: usize) -> Result<(), Error> {
+        let count = count_columns(self.tables.values()) + added_count;
+        if count > MAX_TOTAL_COLUMN_COUNT {
+            return Err(Error::invalid(format_args!(
+                "all tables together would have {count} columns, the limit is {MAX_TOTAL_COLUMN_COUNT}"
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// `version` is the LSN of the last command that `command` could undo.
+fn check_version(command: &SchemaCommand, version: Lsn) -> Result<(), Error> {
+    if version > command.max_version {
+        let message = format_args!(
+            "VERSION {} is outdated: table {} has {SCHEMA_VERSION_FIELD}{version}",
+            command.max_version,
+            Quoted(&command.table)
+        );
+        return Err(Error::new(ErrorCode::Conflict, message));
+    }
+    Ok(())
+}
+
+/// Returns the LSN since which `table` has had `definition`. Columns may have been added since, so
+/// that an application can run its whole list of migrations at every start.
+fn find_definition(table: &Table, definition: &TableDefinition) -> Result<Lsn, Error> {
+    let (listed, later) =
+        (table.columns).split_at(definition.columns.len().min(table.columns.len()));
+    let lsn = listed
+        .last()
+        .map_or(table.created_lsn, |last| last.added_lsn);
+    if table.key_prefix_length == definition.key_prefix_length
+        && (listed.iter().map(|entry| &entry.column)).eq(&definition.columns)
+        && later.first().is_none_or(|next| next.added_lsn > lsn)
+    {
+        return Ok(lsn);
+    }
+    Err(Error::invalid(format_args!(
+        "table {} exists with a different definition",
+        definition.name
+    )))
+}
+
+/// Returns the LSN since which `table` has had `column`, or `None` if no column has its name.
+fn find_column_definition(table: &Table, column: &Column) -> Result<Option<Lsn>, Error> {
+    match table.find_column(column.name.as_bytes(), 0) {
+        Ok((id, existing)) if existing.column_type == column.column_type => {
+            Ok(Some(table.columns[id].added_lsn))
+        }
+        Ok((_, existing)) => Err(Error::invalid(format_args!(
+            "column {} exists with type {}",
+            existing.name, existing.column_type
+        ))),
+        Err(_) => Ok(None),
+    }
+}

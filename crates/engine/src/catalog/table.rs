@@ -1,0 +1,133 @@
+//! One table of the catalog.
+
+use std::collections::HashMap;
+use std::sync::OnceLock;
+
+use waybill_protocol::{Column, Error, LogMode, Quoted, TableDefinition, Value};
+use waybill_store::TableId;
+use waybill_wal::Lsn;
+
+use crate::format::row::decode_row;
+
+/// A table with more columns finds them by hash.
+const LINEAR_SEARCH_COLUMN_COUNT: usize = 16;
+
+/// The number that stands for a column in stored rows. A table assigns them from 0, each only once.
+pub type ColumnId = usize;
+
+/// A column and its history.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct TableColumn {
+    pub column: Column,
+    pub added_lsn: Lsn,
+}
+
+/// A table of the catalog.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Table {
+    /// The id in log records. It is never reused.
+    pub id: TableId,
+    /// The name.
+    pub name: String,
+    /// The argument of `KEYPREFIX`.
+    pub key_prefix_length: Option<u16>,
+    /// What the log holds for an update.
+    pub log_mode: LogMode,
+    /// The LSN of the table's last schema command.
+    pub schema_version: Lsn,
+    pub(super) created_lsn: Lsn,
+    /// The LSN of the last command that has set `log_mode`.
+    pub(super) log_mode_lsn: Lsn,
+    /// By id.
+    pub(super) columns: Vec<TableColumn>,
+    /// Built on first use, which only a wide table has.
+    pub(super) column_ids: OnceLock<HashMap<Box<[u8]>, ColumnId>>,
+}
+
+impl Table {
+    /// Returns the table that the commit at `lsn` creates.
+    pub(super) fn new(
+        id: TableId,
+        definition: &TableDefinition,
+        log_mode: LogMode,
+        lsn: Lsn,
+    ) -> Self {
+        let mut table = Self {
+            id,
+            name: definition.name.clone(),
+            key_prefix_length: definition.key_prefix_length,
+            log_mode,
+            schema_version: lsn,
+            created_lsn: lsn,
+            log_mode_lsn: lsn,
+            columns: Vec::new(),
+            column_ids: OnceLock::new(),
+        };
+        for column in &definition.columns {
+            table.add_column(column, lsn);
+        }
+        table
+    }
+
+    pub(super) fn add_column(&mut self, column: &Column, lsn: Lsn) {
+        self.columns.push(TableColumn {
+            column: column.clone(),
+            added_lsn: lsn,
+        });
+        self.column_ids.take();
+    }
+
+    /// Returns the id and definition of the column called `name`. The search starts at `start_id`,
+    /// which makes it one comparison for clients that list columns in definition order.
+    #[inline]
+    pub fn find_column(
+        &self,
+        name: &[u8],
+        start_id: ColumnId,
+    ) -> Result<(ColumnId, &Column), Error> {
+        match self.get_column(start_id) {
+            Some(column) if column.name.as_bytes() == name => Ok((start_id, column)),
+            _ => (self.look_up_column(name))
+                .map(|id| (id, &self.columns[id].column))
+                .ok_or_else(|| Error::invalid(format_args!("no such column {}", Quoted(name)))),
+        }
+    }
+
+    fn look_up_column(&self, name: &[u8]) -> Option<ColumnId> {
+        let mut names = (self.iter_columns()).map(|(id, column)| (column.name.as_bytes(), id));
+        if self.columns.len() <= LINEAR_SEARCH_COLUMN_COUNT {
+            return names.find_map(|(other, id)| (other == name).then_some(id));
+        }
+        let column_ids =
+            (self.column_ids).get_or_init(|| names.map(|(name, id)| (name.into(), id)).collect());
+        column_ids.get(name).copied()
+    }
+
+    /// Returns the column with `id`, if the table has it.
+    #[inline]
+    pub fn get_column(&self, id: ColumnId) -> Option<&Column> {
+        self.columns.get(id).map(|entry| &entry.column)
+    }
+
+    /// Returns the columns in definition order.
+    pub fn iter_columns(&self) -> impl Iterator<Item = (ColumnId, &Column)> + Clone {
+        (0..self.columns.len()).filter_map(|id| Some((id, self.get_column(id)?)))
+    }
+
+    /// Returns the non-null columns of a stored `row` of this table.
+    #[inline]
+    pub fn decode_row<'a>(
+        &'a self,
+        row: &'a [u8],
+    ) -> impl Iterator<Item = (ColumnId, &'a Column, Value<'a>)> + Clone {
+        decode_row(row).filter_map(
+            #[inline(always)]
+            |(id, value)| Some((id, self.get_column(id)?, value)),
+        )
+    }
+
+    /// Returns the definition for each id that a stored row can have, in id order.
+    pub(crate) fn iter_stored_columns(&self) -> impl ExactSizeIterator<Item = &Column> {
+        self.columns.iter().map(|entry| &entry.column)
+    }
+}

@@ -1,0 +1,166 @@
+//! Schema changes in the log, as Protocol Buffers messages. A tag is never reused.
+//!
+//! The types of a request have no encoding of their own, so changing them changes no stored byte.
+
+mod postcard_layout;
+
+use prost::{Message, Oneof};
+use waybill_protocol::{Column, ColumnType, LogMode, TableDefinition};
+use waybill_store::TableId;
+use waybill_wal::Lsn;
+
+pub use self::postcard_layout::PostcardDefinition;
+use super::FormatError;
+
+/// A logged change of a whole table.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SchemaChange {
+    CreateTable(TableId, TableDefinition, LogMode),
+    AddColumn(TableId, Column),
+    DropTable(TableId),
+    /// Deletes the rows whose version is below the LSN. No later write has such a version.
+    ExpireRows(TableId, Lsn),
+    SetLogMode(TableId, LogMode),
+    /// Records a command that has changed nothing, by the name of its table, which may be absent.
+    RaiseVersion(Vec<u8>),
+}
+
+#[derive(Clone, Message)]
+struct StoredChange {
+    #[prost(uint32, tag = "1")]
+    table: u32,
+    #[prost(oneof = "StoredAction", tags = "2, 3, 4, 5, 6, 7")]
+    action: Option<StoredAction>,
+}
+
+#[derive(Clone, Oneof)]
+enum StoredAction {
+    #[prost(message, tag = "2")]
+    CreateTable(StoredDefinition),
+    #[prost(message, tag = "3")]
+    AddColumn(StoredColumn),
+    #[prost(message, tag = "4")]
+    DropTable(()),
+    #[prost(uint64, tag = "5")]
+    ExpireRows(u64),
+    #[prost(bool, tag = "6")]
+    SetLogsRows(bool),
+    #[prost(bytes, tag = "7")]
+    RaiseVersion(Vec<u8>),
+}
+
+#[derive(Clone, Message)]
+struct StoredDefinition {
+    #[prost(string, tag = "1")]
+    name: String,
+    #[prost(message, repeated, tag = "2")]
+    columns: Vec<StoredColumn>,
+    #[prost(uint32, optional, tag = "3")]
+    key_prefix_length: Option<u32>,
+    #[prost(bool, tag = "4")]
+    logs_rows: bool,
+}
+
+/// The stored form of a [`Column`].
+#[derive(Clone, Message)]
+pub struct StoredColumn {
+    #[prost(string, tag = "1")]
+    name: String,
+    #[prost(uint32, tag = "2")]
+    pub column_type: u32,
+}
+
+impl From<&Column> for StoredColumn {
+    fn from(column: &Column) -> Self {
+        Self {
+            name: column.name.clone(),
+            column_type: match column.column_type {
+                ColumnType::Int => 1,
+                ColumnType::Text => 2,
+                ColumnType::Bytes => 3,
+            },
+        }
+    }
+}
+
+impl TryFrom<StoredColumn> for Column {
+    type Error = FormatError;
+
+    fn try_from(stored: StoredColumn) -> Result<Self, FormatError> {
+        let column_type = match stored.column_type {
+            1 => ColumnType::Int,
+            2 => ColumnType::Text,
+            3 => ColumnType::Bytes,
+            _ => {
+                return Err(FormatError::invalid(format_args!(
+                    "unknown type in {stored:?}"
+                )));
+            }
+        };
+        Ok(Self {
+            name: stored.name,
+            column_type,
+        })
+    }
+}
+
+pub fn decode_log_mode(logs_rows: bool) -> LogMode {
+    match logs_rows {
+        true => LogMode::Rows,
+        false => LogMode::Changes,
+    }
+}
+
+pub fn decode_key_prefix_length(length: Option<u32>) -> Result<Option<u16>, FormatError> {
+    length
+        .map(u16::try_from)
+        .transpose()
+        .map_err(FormatError::invalid)
+}
+
+impl SchemaChange {
+    pub fn encode(&self) -> Vec<u8> {
+        let (table, action) = match self {
+            Self::CreateTable(id, definition, log_mode) => {
+                let stored = StoredDefinition {
+                    name: definition.name.clone(),
+                    columns: definition.columns.iter().map(Into::into).collect(),
+                    key_prefix_length: definition.key_prefix_length.map(Into::into),
+                    logs_rows: *log_mode == LogMode::Rows,
+                };
+                (*id, StoredAction::CreateTable(stored))
+            }
+            Self::AddColumn(id, column) => (*id, StoredAction::AddColumn(column.into())),
+            Self::DropTable(id) => (*id, StoredAction::DropTable(())),
+            Self::ExpireRows(id, lsn) => (*id, StoredAction::ExpireRows(*lsn)),
+            Self::SetLogMode(id, mode) => (*id, StoredAction::SetLogsRows(*mode == LogMode::Rows)),
+            Self::RaiseVersion(name) => (0, StoredAction::RaiseVersion(name.clone())),
+        };
+        let action = Some(action);
+        StoredChange { table, action }.encode_to_vec()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        let StoredChange { table, action } =
+            StoredChange::decode(bytes).map_err(FormatError::invalid)?;
+        let action = action.ok_or_else(|| FormatError::invalid("unknown kind of schema change"))?;
+        Ok(match action {
+            StoredAction::CreateTable(stored) => {
+                let columns = stored.columns.into_iter().map(Column::try_from);
+                let definition = TableDefinition {
+                    name: stored.name,
+                    columns: columns.collect::<Result<_, _>>()?,
+                    key_prefix_length: decode_key_prefix_length(stored.key_prefix_length)?,
+                };
+                Self::CreateTable(table, definition, decode_log_mode(stored.logs_rows))
+            }
+            StoredAction::AddColumn(column) => Self::AddColumn(table, column.try_into()?),
+            StoredAction::DropTable(()) => Self::DropTable(table),
+            StoredAction::ExpireRows(lsn) => Self::ExpireRows(table, lsn),
+            StoredAction::SetLogsRows(logs_rows) => {
+                Self::SetLogMode(table, decode_log_mode(logs_rows))
+            }
+            StoredAction::RaiseVersion(name) => Self::RaiseVersion(name),
+        })
+    }
+}

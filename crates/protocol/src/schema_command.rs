@@ -1,0 +1,133 @@
+//! The grammar of the commands that change a whole table.
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Arguments, Column, CommandKind, Error, ExpiryBound, LogMode, TableDefinition};
+
+/// Precedes the version in the `CONFLICT` of a command whose `VERSION` is outdated.
+pub const SCHEMA_VERSION_FIELD: &str = "schema_version=";
+
+/// A command that changes a whole table.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SchemaCommand {
+    /// The commit id, or `None` for `-` and for a command without one.
+    pub id: Option<Vec<u8>>,
+    /// The argument of `AFTER`, or `u64::MAX`.
+    pub after_lsn: u64,
+    /// The argument of `VERSION`, or `u64::MAX`. The command must not undo one with a higher LSN.
+    pub max_version: u64,
+    /// Recognizes a resend. It covers the name of the command and what follows its options.
+    pub fingerprint: u64,
+    /// The name of the table.
+    pub table: Vec<u8>,
+    /// The change.
+    pub action: SchemaAction,
+}
+
+/// What a [`SchemaCommand`] does to its table.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the variants mirror the command reference")]
+pub enum SchemaAction {
+    CreateTable(TableDefinition),
+    AddColumn(Column),
+    SetLogMode(LogMode),
+    DropTable,
+    ExpireRows(ExpiryBound),
+}
+
+/// `name` is in upper case.
+pub(crate) fn classify_schema_command(name: &[u8]) -> Option<CommandKind> {
+    match name {
+        b"TABLE.CREATE" | b"TABLE.ADDCOLUMN" | b"TABLE.SETLOG" | b"TABLE.GUARD"
+        | b"TABLE.EXPIRE" => Some(CommandKind::ChangeSchema),
+        b"TABLE.DROP" => Some(CommandKind::DropSchemaObject),
+        _ => None,
+    }
+}
+
+/// Returns the least number of arguments after the id and its options, or `None` if the command
+/// `name` has no id.
+fn count_required_arguments(name: &[u8]) -> Option<usize> {
+    match name {
+        b"TABLE.DROP" => Some(1),
+        b"TABLE.GUARD" => Some(2),
+        b"TABLE.EXPIRE" => Some(3),
+        _ => None,
+    }
+}
+
+impl Arguments<'_> {
+    /// Takes a command that [`classify_schema_command`] knows, from its name on.
+    pub(crate) fn take_schema_command(&mut self) -> Result<SchemaCommand, Error> {
+        let mut name = self.take_keyword("command")?;
+        let (mut id, mut after_lsn, mut max_version) = (None, u64::MAX, u64::MAX);
+        if let Some(required_count) = count_required_arguments(name.as_bytes()) {
+            id = self.take_commit_id()?.map(Vec::from);
+            after_lsn = self.take_lsn_option("AFTER", required_count)?;
+            max_version = self.take_lsn_option("VERSION", required_count)?;
+            if self.is_empty() {
+                return Err(Error::invalid(format_args!(
+                    "missing argument: table; {} takes an id, or -, before it",
+                    name.as_bytes().escape_ascii()
+                )));
+            }
+        }
+        if name.as_bytes() == b"TABLE.GUARD" {
+            name = self.take_keyword("command")?;
+            if !matches!(
+                name.as_bytes(),
+                b"TABLE.CREATE" | b"TABLE.ADDCOLUMN" | b"TABLE.SETLOG"
+            ) {
+                let message = "TABLE.GUARD takes TABLE.CREATE, TABLE.ADDCOLUMN or TABLE.SETLOG";
+                return Err(Error::invalid(message));
+            }
+        }
+        let arguments_hash = self.get_fingerprint();
+        let table = self.clone().take_bytes("table")?;
+        let action = self.take_schema_action(name.as_bytes())?;
+        // Stored ids of format version 3 have the first two fingerprints.
+        let fingerprint = match action {
+            SchemaAction::DropTable => xxh3_64_with_seed(table, 1),
+            SchemaAction::ExpireRows(bound) => {
+                let (seed, value) = match bound {
+                    ExpiryBound::Age(age) => (2, age.as_nanos()),
+                    ExpiryBound::BeforeLsn(lsn) => (3, lsn.into()),
+                };
+                xxh3_64_with_seed(&value.to_le_bytes(), xxh3_64_with_seed(table, seed))
+            }
+            _ => xxh3_64_with_seed(name.as_bytes(), arguments_hash),
+        };
+        Ok(SchemaCommand {
+            id,
+            after_lsn,
+            max_version,
+            fingerprint,
+            table: table.into(),
+            action,
+        })
+    }
+
+    /// Takes the table and the following arguments of the command `name`.
+    fn take_schema_action(&mut self, name: &[u8]) -> Result<SchemaAction, Error> {
+        if name == b"TABLE.CREATE" {
+            return self.take_table_definition().map(SchemaAction::CreateTable);
+        }
+        self.take_bytes("table")?;
+        Ok(match name {
+            b"TABLE.ADDCOLUMN" => SchemaAction::AddColumn(self.take_column()?),
+            b"TABLE.SETLOG" => SchemaAction::SetLogMode(self.take_log_mode()?),
+            b"TABLE.DROP" => SchemaAction::DropTable,
+            b"TABLE.EXPIRE" => SchemaAction::ExpireRows(self.take_expiry_bound()?),
+            _ => unreachable!("the command is classified"),
+        })
+    }
+
+    /// Takes `keyword lsn`, or returns `u64::MAX`. If only `required_count` arguments remain, the
+    /// first one is a table, which may be named like the keyword.
+    fn take_lsn_option(&mut self, keyword: &str, required_count: usize) -> Result<u64, Error> {
+        if self.len() > required_count && self.take_if_keyword(keyword) {
+            return self.take_number(keyword);
+        }
+        Ok(u64::MAX)
+    }
+}
