@@ -3,6 +3,7 @@
 //! Invariants:
 //! - The new log passes the position in the node's own witness. Its running checksum proves that
 //!   every frame up to there, whoever supplied it, is the one that the node had.
+//! - A frame that the salvager has searched for precedes such a position, or one in a segment header.
 //! - The old files are only read, and are kept after the switch.
 
 use std::fmt;
@@ -164,9 +165,11 @@ pub async fn repair_node(
         first_lsn: None,
         has_growing_source: false,
     };
+    let mut unverified_lsn = None;
     let last_lsn = match repair.build_replacements(own_checkpoint).await {
         Ok(last) if has_witness => last.lsn,
         Ok(last) => {
+            unverified_lsn = Some(repair.find_unverified_end(last)?);
             node.record_repaired_end(last)?;
             last.lsn
         }
@@ -184,7 +187,8 @@ pub async fn repair_node(
     Ok(RepairReport::Repaired {
         last_lsn,
         first_lsn: repair.first_lsn,
-        lost_lsn: (min_durable.map(|position| position.lsn)).filter(|&lsn| lsn > last_lsn),
+        lost_lsn: (min_durable.map(|position| position.lsn).max(unverified_lsn))
+            .filter(|&lsn| lsn > last_lsn),
         fetched_frame_count: repair.fetched_frame_count,
         has_new_checkpoint,
         damaged_directory: node.switch_to_replacements(!has_witness)?,
@@ -309,6 +313,17 @@ impl Repair<'_> {
         self.build_log(pin.replay_after, &pin).await
     }
 
+    /// Returns the last LSN of what look like frames after `last`, although nothing verifies them.
+    fn find_unverified_end(&mut self, mut last: LogPosition) -> Result<Lsn> {
+        self.salvager.set_search_limit(Lsn::MAX);
+        while let batch = self.salvager.read_after(last)?
+            && !batch.is_empty()
+        {
+            last = batch.get_last();
+        }
+        Ok(last.lsn)
+    }
+
     /// As [`Self::build_log`], from the position that another node has at `lsn`.
     async fn build_log_after_lsn(&mut self, lsn: Lsn, pin: &CheckpointPin) -> Result<LogPosition> {
         let fetch =
@@ -339,10 +354,9 @@ impl Repair<'_> {
                 Ok(last) => return Ok(last),
                 Err(error) => error,
             };
-            let has_witness = self.salvager.get_witnessed_position().is_some();
             let lsn = (error.downcast_ref()).map(|&MissingFrame(lsn)| lsn.saturating_sub(1));
             match lsn {
-                Some(lsn) if has_witness && distrusted_lsns.last() < Some(&lsn) => {
+                Some(lsn) if distrusted_lsns.last() < Some(&lsn) => {
                     distrusted_lsns.push(lsn);
                     last_error = Some(error);
                 }
@@ -365,15 +379,23 @@ impl Repair<'_> {
             self.file_system.remove_directory(&directory)?;
         }
         let witnessed = self.salvager.get_witnessed_position();
+        let mut required = vec![pin.replay_after, pin.position];
+        required.extend(self.required_position);
+        if witnessed.is_none() {
+            self.salvager.set_search_limit(0);
+            let starts = self.salvager.list_start_positions()?.into_iter();
+            let last_start = starts.filter_map(|(_, position)| position).next_back();
+            required.extend(last_start.filter(|position| position.lsn > pin.position.lsn));
+        }
+        let required_lsns = required.iter().map(|position| position.lsn);
+        self.salvager
+            .set_search_limit(required_lsns.fold(0, Lsn::max));
         let mut log = LogCopy::create(
             self.file_system,
             &directory,
             self.node.get_database_id(),
             start,
-            [pin.replay_after, pin.position]
-                .into_iter()
-                .chain(self.required_position)
-                .collect(),
+            required,
             self.salvager.get_quorum_lsn(),
         )?;
         self.fetched_frame_count = 0;

@@ -1,10 +1,10 @@
 //! Reads the intact frames of a damaged log, for a repair. Changes no file.
 //!
-//! Behind damage, the caller has the missing frames from elsewhere, and the offset of the next one is
-//! a guess. A value can hold bytes that continue their running checksum, but only after the start of
-//! the true next frame, so the first match counts. Above the witness, nothing is guessed.
+//! A payload can hold bytes that look like the next frame. An offset is **anchored** if intact headers
+//! lead to it from the start of its segment, so that it cannot lie in a payload. A frame at any other
+//! offset is returned only up to the search limit: a position that is stored outside the segment, and
+//! that the caller must check.
 
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use waybill_vfs::{
@@ -30,8 +30,16 @@ pub struct LogSalvager {
     min_durable_position: Option<LogPosition>,
     /// The index of a segment, and its contents.
     loaded: Option<(usize, Vec<u8>)>,
-    /// The last frame that was returned from the loaded segment, and its end offset.
-    last_read: Option<(LogPosition, usize)>,
+    /// The last frame that was returned from the loaded segment, and where the next one is.
+    last_read: Option<(LogPosition, Offset)>,
+    search_limit_lsn: Lsn,
+}
+
+/// An offset in a segment at which a frame, or the padding before it, starts.
+#[derive(Clone, Copy, Debug)]
+struct Offset {
+    value: usize,
+    is_anchored: bool,
 }
 
 impl LogSalvager {
@@ -54,6 +62,7 @@ impl LogSalvager {
             min_durable_position: witness.map(|(witness, _)| witness.position),
             loaded: None,
             last_read: None,
+            search_limit_lsn: 0,
         })
     }
 
@@ -80,6 +89,12 @@ impl LogSalvager {
     pub fn discard_outdated_witness(&mut self, durable_lsn: Lsn) {
         self.witness
             .take_if(|witness| witness.position.lsn < durable_lsn);
+    }
+
+    /// Lets [`Self::read_after`] search for the frames through `lsn`. The caller must reject them
+    /// unless they lead to a running checksum at `lsn` that it knows from elsewhere.
+    pub fn set_search_limit(&mut self, lsn: Lsn) {
+        self.search_limit_lsn = lsn;
     }
 
     /// Returns the position through which the log was durable, unless the witness is lost.
@@ -112,32 +127,40 @@ impl LogSalvager {
         self.load_segment(index)?;
         let end_lsn = self.find_segment_boundary(previous.lsn).unwrap_or(Lsn::MAX);
         let (_, bytes) = self.loaded.as_ref().expect("the segment was just loaded");
-        let resumed = self.last_read.filter(|last| last.0 == previous);
-        let is_segment_start = self.segments[index].0 == previous.lsn;
-        let mut end_offset =
-            (resumed.map(|last| last.1)).or(is_segment_start.then_some(BLOCK_SIZE_BYTES));
+        let (start_lsn, limit_lsn) = (self.segments[index].0, self.search_limit_lsn);
+        let resumed = (self.last_read).and_then(|(last, next)| (last == previous).then_some(next));
+        let mut next = (resumed.filter(|next| next.is_anchored))
+            .or_else(|| find_anchored_offset(bytes, start_lsn, previous.lsn))
+            .or(resumed);
         let (mut last, mut output) = (previous, Vec::new());
         while last.lsn < end_lsn && output.len() < MAX_BATCH_BYTES {
-            let copy_from = |offset: usize| {
-                let (position, length) =
-                    copy_frames(last, end_lsn, bytes.get(offset..)?, &mut output)?;
-                Some((position, offset + length))
+            let mut copy_from = |offset: usize, is_anchored| {
+                let end_lsn = if is_anchored {
+                    end_lsn
+                } else {
+                    end_lsn.min(limit_lsn)
+                };
+                let bytes = bytes.get(offset..).filter(|_| last.lsn < end_lsn)?;
+                let (position, length) = copy_frames(last, end_lsn, bytes, &mut output)?;
+                let value = offset + length;
+                Some((position, Offset { value, is_anchored }))
             };
-            let may_guess = (self.witness).is_none_or(|witness| last.lsn < witness.position.lsn);
-            let found = match end_offset {
-                Some(end) => list_next_offsets(bytes, end, may_guess).find_map(copy_from),
-                None if may_guess => match find_stored_range(last, bytes) {
-                    Some(range) => (0..range.start)
-                        .chain(list_next_offsets(bytes, range.end, true))
-                        .find_map(copy_from),
-                    None => (0..bytes.len()).find_map(copy_from),
-                },
+            let found = match next {
+                // The second attempt skips damaged padding.
+                Some(Offset { value, is_anchored }) => {
+                    copy_from(skip_padding(bytes, value), is_anchored)
+                        .or_else(|| copy_from(value.next_multiple_of(BLOCK_SIZE_BYTES), false))
+                }
+                // An embedded frame lies after the start of the true one, so the first match counts.
+                None if last.lsn < limit_lsn => {
+                    (0..bytes.len()).find_map(|offset| copy_from(offset, false))
+                }
                 None => None,
             };
             let Some((position, offset)) = found else {
                 break;
             };
-            (last, end_offset, self.last_read) = (position, Some(offset), found);
+            (last, next, self.last_read) = (position, Some(offset), found);
         }
         Ok(FrameBatch::from_verified(previous, last, output.into()))
     }
@@ -154,40 +177,37 @@ impl LogSalvager {
     }
 }
 
-/// Returns the offsets at which the frame after `end_offset` can start. Bytes before the next block
-/// are padding if they are zeros, or if `accepts_damaged_padding` and they start with no header.
-fn list_next_offsets(
-    bytes: &[u8],
-    end_offset: usize,
-    accepts_damaged_padding: bool,
-) -> impl Iterator<Item = usize> {
-    let block_offset = end_offset.next_multiple_of(BLOCK_SIZE_BYTES);
-    [end_offset, block_offset]
-        .into_iter()
-        .filter(move |&offset| {
-            bytes.get(end_offset..offset).is_some_and(|padding| {
-                let header = bytes[end_offset..].first_chunk();
-                is_zeroed(padding)
-                    || (accepts_damaged_padding && header.and_then(Header::verify).is_none())
-            })
-        })
+/// Returns the start of the next block if only zeros precede it, and otherwise `offset`.
+fn skip_padding(bytes: &[u8], offset: usize) -> usize {
+    let block_offset = offset.next_multiple_of(BLOCK_SIZE_BYTES);
+    match bytes.get(offset..block_offset).is_some_and(is_zeroed) {
+        true => block_offset,
+        false => offset,
+    }
 }
 
-/// Returns the offsets of the first frame, plain or packed, whose intact header has `position`.
-fn find_stored_range(position: LogPosition, bytes: &[u8]) -> Option<Range<usize>> {
-    bytes
-        .array_windows()
-        .enumerate()
-        .find_map(|(offset, bytes)| {
-            let Header { lsn, checksum, .. } = Header::decode(bytes);
-            let header =
-                (LogPosition { lsn, checksum } == position).then(|| Header::verify(bytes))??;
-            Some(offset..offset + FRAME_HEADER_BYTES + header.payload_length)
-        })
+/// Follows the headers of a segment that continues after `start_lsn`, also past damaged payloads, to
+/// the plain or packed frame that would hold the frame after `lsn`.
+fn find_anchored_offset(bytes: &[u8], start_lsn: Lsn, lsn: Lsn) -> Option<Offset> {
+    let (mut value, mut last_lsn) = (BLOCK_SIZE_BYTES, start_lsn);
+    while last_lsn < lsn {
+        value = skip_padding(bytes, value);
+        let header = Header::verify(bytes.get(value..)?.first_chunk()?)?;
+        // A lower LSN belongs to the earlier contents of a recycled segment.
+        last_lsn = (header.lsn > last_lsn).then_some(header.lsn)?;
+        if last_lsn <= lsn {
+            value += FRAME_HEADER_BYTES + header.payload_length;
+        }
+    }
+    Some(Offset {
+        value,
+        is_anchored: true,
+    })
 }
 
 /// If `bytes` starts with the frame after `previous`, or with a packed frame that holds it, appends
-/// the frames from there through at most `end_lsn`. Returns the last position and the stored length.
+/// the frames from there through at most `end_lsn`. Returns the last position, and the stored length
+/// unless later frames remain in it.
 #[inline]
 fn copy_frames(
     previous: LogPosition,
@@ -197,7 +217,7 @@ fn copy_frames(
 ) -> Option<(LogPosition, usize)> {
     let Some([start, last]) = peek_positions(bytes) else {
         let frame = Frame::may_follow(previous.lsn, bytes).then(|| Frame::verify(previous, bytes));
-        let frame = frame?.ok()?;
+        let frame = frame?.ok().filter(|frame| frame.lsn <= end_lsn)?;
         frame.encode(output);
         return Some((frame.get_position(), frame.get_length()));
     };
@@ -205,7 +225,8 @@ fn copy_frames(
         return None;
     }
     let (frames, length) = unpack_frames(start, bytes).ok()?;
-    let (frames, _) = frames.split_after(previous.lsn).1.split_after(end_lsn);
+    let (frames, rest) = frames.split_after(previous.lsn).1.split_after(end_lsn);
+    let length = if rest.is_empty() { length } else { 0 };
     (frames.get_previous() == previous).then(|| {
         output.extend_from_slice(frames.as_bytes());
         (frames.get_last(), length)

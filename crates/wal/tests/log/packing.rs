@@ -217,6 +217,7 @@ fn salvager_starts_inside_a_packed_frame_also_behind_earlier_damage() -> Result 
     let damaged = locate_frame(&file_system, 150);
     file_system.flip_bit(&damaged.path, damaged.end_offset * 8 - 1);
     let mut salvager = LogSalvager::open(&file_system.to_shared(), DIRECTORY.as_ref())?;
+    salvager.set_search_limit(300);
     for (after_lsn, expected_lsn) in [(0, 100), (5, 100), (150, 150), (200, 300), (250, 300)] {
         assert_eq!(salvage_after(&mut salvager, &log, after_lsn), expected_lsn);
     }
@@ -292,6 +293,7 @@ fn salvager_prefers_an_intact_frame_to_a_header_and_a_frame_in_its_payload() -> 
     overwrite_file(&file_system, path, 4096, &[0; 4096]);
     overwrite_file(&file_system, path, 8192, batch.as_bytes());
     let mut salvager = LogSalvager::open(&file_system.to_shared(), DIRECTORY.as_ref())?;
+    salvager.set_search_limit(2);
     assert_eq!(salvager.read_after(fetched.get_last())?, batch);
     Ok(())
 }
@@ -309,43 +311,78 @@ fn salvager_does_not_take_a_frame_with_an_intact_header_for_padding() -> Result 
     Ok(())
 }
 
-/// No fix is possible: `journal/bug-salvager-takes-embedded-frame.md`.
+/// Returns a first frame, the frame after it, and another second frame whose payload ends with that
+/// one, from the start of a block if it directly follows the first.
+fn build_embedding_frames() -> [FrameBatch; 3] {
+    let first = build_batch(get_origin(), &[488]);
+    let embedded = build_batch(first.get_last(), &[100]);
+    let mut builder = BatchBuilder::new(first.get_last());
+    let filler = build_payload(0, 4096 - first.get_length() - 24);
+    builder.append(FrameKind::Commit, &[&filler, embedded.as_bytes()]);
+    [first, embedded, builder.take_batch()]
+}
+
 #[test]
-#[should_panic(expected = "the salvager returned the embedded frame")]
-fn salvager_without_a_witness_tells_an_embedded_frame_from_a_written_one() {
-    let fetched = build_batch(get_origin(), &[100]);
-    let next = build_batch(fetched.get_last(), &[100]);
-    let mut builder = BatchBuilder::new(fetched.get_last());
-    let filler = build_payload(0, 4096 - fetched.get_length() - 24);
-    builder.append(FrameKind::Commit, &[&filler, next.as_bytes()]);
-    let [written, embedded] = [
-        vec![vec![fetched.clone()], vec![next.clone()]],
-        vec![vec![fetched.clone(), builder.take_batch()]],
-    ]
-    .map(|groups| {
-        let (file_system, mut log) = TestLog::create_with(0, &OPTIONS);
-        for group in groups {
-            log.opened.writer.write_group(&group).unwrap();
-        }
-        overwrite_file(
-            &file_system,
-            &list_segments(&file_system)[0],
-            4096,
-            &[0; 4096],
-        );
-        cut_file(&file_system, WITNESS_PATH.as_ref(), 0);
-        file_system
-    });
-    assert!(written.snapshot_files() == embedded.snapshot_files());
-    let [written, embedded] = [written, embedded].map(|file_system| {
-        let mut salvager = LogSalvager::open(&file_system.to_shared(), DIRECTORY.as_ref()).unwrap();
-        salvager.read_after(fetched.get_last()).unwrap()
-    });
-    assert_eq!(written, next);
-    assert!(
-        embedded.is_empty(),
-        "the salvager returned the embedded frame"
+fn salvager_returns_a_frame_behind_a_lost_header_only_up_to_its_search_limit() -> Result {
+    let [first, next, _] = build_embedding_frames();
+    let (file_system, mut log) = TestLog::create_with(0, &OPTIONS);
+    log.opened
+        .writer
+        .write_group(std::slice::from_ref(&first))?;
+    (log.opened.writer).write_group(&[next.clone(), build_batch(next.get_last(), &[100])])?;
+    overwrite_file(
+        &file_system,
+        &list_segments(&file_system)[0],
+        4096,
+        &[0; 4096],
     );
+    cut_file(&file_system, WITNESS_PATH.as_ref(), 0);
+    let mut salvager = open_salvager(&file_system);
+    assert!(salvager.read_after(first.get_last())?.is_empty());
+
+    salvager.set_search_limit(2);
+
+    assert_eq!(salvager.read_after(first.get_last())?, next);
+    assert!(salvager.read_after(next.get_last())?.is_empty());
+    Ok(())
+}
+
+#[test]
+fn salvager_follows_intact_headers_past_a_damaged_payload_without_a_search() -> Result {
+    let (file_system, mut log) = TestLog::create_with(0, &OPTIONS);
+    log.commit_frames(&[100, 6000, 100])?;
+    log.commit_frames(&[100])?;
+    let damaged = locate_frame(&file_system, 2);
+    file_system.flip_bit(&damaged.path, damaged.end_offset * 8 - 1);
+    cut_file(&file_system, WITNESS_PATH.as_ref(), 0);
+    let mut salvager = open_salvager(&file_system);
+    assert_eq!(
+        [0, 2].map(|lsn| salvage_after(&mut salvager, &log, lsn)),
+        [1, 4]
+    );
+    Ok(())
+}
+
+#[test]
+fn zeroed_start_of_a_frame_is_no_padding_before_a_frame_in_its_payload() -> Result {
+    let [first, _, embedding] = build_embedding_frames();
+    let (file_system, mut log) = TestLog::create_with(0, &OPTIONS);
+    let bytes = [&first.as_bytes()[..], embedding.as_bytes()].concat();
+    log.write_batch(FrameBatch::verify(get_origin(), bytes.into()).unwrap())?;
+    // All sectors of the block but that of the first frame.
+    overwrite_file(
+        &file_system,
+        &list_segments(&file_system)[0],
+        4096 + 512,
+        &[0; 4096 - 512],
+    );
+
+    let recovered = log.recover(&file_system.clone_disk()).opened.report.last;
+    cut_file(&file_system, WITNESS_PATH.as_ref(), 0);
+    let salvaged = open_salvager(&file_system).read_after(get_origin())?;
+
+    assert_eq!([recovered, salvaged.get_last()], [embedding.get_last(); 2]);
+    Ok(())
 }
 
 /// Encodes a packed frame with one frame of the kind 99, from `docs/log-format.md`.

@@ -74,6 +74,7 @@ fn salvager_reads_the_frames_around_an_unreadable_block() -> Result {
     file_system.make_block_unreadable(&frame.path, frame.offset);
 
     let mut salvager = LogSalvager::open(&file_system.to_shared(), DIRECTORY.as_ref())?;
+    salvager.set_search_limit(6);
 
     for (after_lsn, expected_lsn) in [(0, 2), (2, 2), (4, 6)] {
         let batch = salvager.read_after(log.history.get_position(after_lsn))?;

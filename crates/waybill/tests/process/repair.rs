@@ -402,6 +402,28 @@ fn salvaged_frame_that_contradicts_the_witness_is_fetched() {
 }
 
 #[test]
+fn repair_without_a_witness_gives_up_and_names_the_frames_that_may_lie_in_a_payload() {
+    let mut primary = Node::create_primary("");
+    let mut follower = Node::create_follower(&primary.address);
+    let kept_lsn = primary.connect().put_rows("kept/", 1);
+    follower.assert_same_data(&primary);
+    follower.kill();
+    let lost_lsn = primary.connect().put_rows("unverified/", 1);
+    primary.kill();
+    follower.spawn();
+    follower.wait_for_info("state", "catching_up");
+    let frames = primary.dump_frames();
+    let kept = frames.iter().find(|frame| frame.lsn == kept_lsn).unwrap();
+    overwrite_bytes(&kept.path, kept.offset, &[0; 24]);
+    fs::remove_file(primary.disk.list_files("wal", "witness").remove(0)).unwrap();
+
+    let output = run_repair(&primary, &follower, "--accept-data-loss").expect_status(0);
+
+    assert_contains(&output.stdout, &format!("repaired through LSN {kept_lsn}:"));
+    assert_contains(&output.stdout, &format!("through at least LSN {lost_lsn};"));
+}
+
+#[test]
 fn witness_that_is_older_than_the_checkpoint_counts_as_lost() {
     let mut node = Node::create_primary("");
     let path = node.disk.list_files("wal", "witness").remove(0);
@@ -476,7 +498,7 @@ fn restart_after_legacy_repair(survivor: &mut Node) {
 /// The `repair` of format version 2 writes segments of that version, and no `repaired-end`.
 fn restart_with_legacy_log(survivor: &mut Node) {
     fs::remove_file(survivor.disk.get_data_directory().join("repaired-end")).unwrap();
-    let [legacy, current] = [2, 3].map(|version| SealedFormat {
+    let [legacy, current] = [2, 4].map(|version| SealedFormat {
         magic: *b"WBSEGMNT",
         version,
     });
