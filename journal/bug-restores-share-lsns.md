@@ -17,11 +17,6 @@ the archive, whole multiples of 2^40 are added, so the clock still counts.
 Adding 2^40 for each earlier jump was suggested. It puts the second generation ahead of later restores of the first
 repository, in plain use.
 
-One limit remains, and no choice of the LSN can close it. Take two histories with the same repository and the same clock. In
-one, an earlier restore was never promoted; in the other, it had n lossy promotions, each of which adds 2^40 within
-milliseconds. `restore` sees the same input in both, and for any LSN that it picks there is an n that has passed it.
-Recording restores in the repository would not record the promotions.
-
 ## Test
 
 `backup::restores_of_restored_database_share_no_lsns`, and `jump_passes_archived_lsns_and_advances_with_any_clock` in
@@ -39,9 +34,25 @@ so that a clock which was far behind cannot use up the LSNs.
 That rounding first began at 10 minutes. Another tester (a model) showed that a clock which was one hour fast then moved a restore 12.7 days
 ahead of later ones. It begins at 26 hours, the largest difference of time zones (`clock_error_of_an_hour_is_not_rounded_to_a_jump`).
 
-## Expected failures
+## What remains, and why
 
-`backup::promotions::restore_passes_lsns_of_earlier_restore_with_lossy_promotion` shows the promotion that was
-not archived. It checks the order of the LSNs, not that one is used twice. A promotion jumps to an LSN whose remainder by 2^40
-is the time, so the later restore shares LSNs with it only if it runs a multiple of 12.7 days after that promotion, within one microsecond
-per frame of either history.
+With right clocks, a restore B starts at the clock, and no history logs a frame per microsecond. So B is past every LSN that any history has issued,
+unless that LSN was ahead of the clock by more than the repository shows. Only two things put a restored database A ahead: a forced promotion, by 2^40 to 2^41, and the gap of an election, 2^24.
+An original database starts at 0, and would need 800 forced promotions to reach the clock.
+
+An LSN x of A that is above B's start is not accepted at once: `MINLSN` and the feed answer `TRYAGAIN`, and no row has that version. It is taken for B's own only after B has logged x itself.
+That cannot happen before the clock reaches x, unless B jumps too, and a jump over x gives `DIVERGED`. After a forced promotion the token must therefore be at least 12.7 days old, and at 40,000 commits/s B needs 318 days for 2^40 frames.
+After n elections, the two restores must be less than 17n s apart. The same holds for an LSN that A issues after B has started.
+
+No rule on integers closes that. Take any LSN x that B will issue. In one world B is the only restore, and a client sends the x that B gave it: B must accept. In the other, A was restored from the same repository,
+and reached x through promotions and commits that were never archived; a client sends the x that A gave it. B has read the same repository and the same clock, and receives the same bytes.
+Recording restores in the repository would not record A's promotions, and needs write access.
+
+| Option | Verdict |
+|---|---|
+| Put the epoch id into every cursor, LSN and row version | Exact, but every reply changes its type, and every program that stores or compares an LSN breaks |
+| Accept an optional epoch id | Protects only programs that send it. Those can already compare `database_id`, which each restore renews, and which both clients pin |
+| Start each restore at a random LSN | Loses the order that makes the usual case exact, and halves the remaining LSNs each time |
+| Scale the clock, so that jumps fit between two restores | 2^53 leaves a factor of 8 for 28 years; a promotion would still be ahead for 38 hours |
+
+`backup::promotions::later_restore_accepts_no_lsn_of_an_earlier_one_and_its_lossy_promotion` asserts the answers. It replaces an expected failure that demanded the order of the LSNs.

@@ -121,12 +121,12 @@ fn forked_history_is_refused_also_behind_jump() {
 }
 
 #[test]
-#[should_panic(expected = "the later restore has lower LSNs")]
-fn restore_passes_lsns_of_earlier_restore_with_lossy_promotion() {
+fn later_restore_accepts_no_lsn_of_an_earlier_one_and_its_lossy_promotion() {
     let repository = Repository::create();
     repository.back_up(&Node::create_primary(""), "");
     let mut restored = repository.restore("");
     let follower = Node::create_follower(&restored.address);
+    let restored_lsn = restored.connect().execute_for_number("COMMIT - PUT t k 0");
     follower.assert_same_data(&restored);
     restored.kill();
     wait_until("the follower is promoted", || {
@@ -135,9 +135,27 @@ fn restore_passes_lsns_of_earlier_restore_with_lossy_promotion() {
         connection.get_info("role") == "primary"
     });
     follower.wait_for_info("state", "serving");
-    let used_lsn = follower.connect().put_rows("a/", 1);
-    let later_lsn = repository.restore("").connect().put_rows("b/", 1);
-    assert!(later_lsn > used_lsn, "the later restore has lower LSNs");
+    let promoted_lsn = follower.connect().execute_for_number("COMMIT - PUT t k 0");
+
+    let later = repository.restore("");
+
+    let mut connection = later.connect();
+    connection.execute_for_number("COMMIT - PUT t k 0");
+    assert_ne!(
+        connection.get_info("database_id"),
+        follower.connect().get_info("database_id")
+    );
+    // The promotion is not archived, so the later restore cannot pass its LSNs.
+    for (lsn, code) in [(restored_lsn, "DIVERGED"), (promoted_lsn, "TRYAGAIN")] {
+        for (command, code) in [
+            (format!("READ MINLSN {lsn} TIMEOUT 0 GET t k"), code),
+            (format!("FEED.READ {lsn} PARTIAL"), code),
+            (format!("COMMIT - CHECK t k {lsn} DELETE t k"), "CONFLICT"),
+        ] {
+            let reply = connection.execute(&command);
+            assert!(reply.starts_with(code), "{command}: {reply}");
+        }
+    }
 }
 
 /// Returns a backup of a lossy successor, the former primary, which commits again, and the stopped
