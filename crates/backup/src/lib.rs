@@ -14,6 +14,7 @@ mod archive;
 mod audit;
 mod backup;
 mod checkpoint_upload;
+mod clock_check;
 mod continuity;
 mod file_receiver;
 mod freshness;

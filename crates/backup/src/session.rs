@@ -1,11 +1,12 @@
 //! Archives what one node delivers until an error or its next checkpoint.
 
 use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail, ensure};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use waybill_engine::get_commit_time;
 use waybill_protocol::BackupStatus;
 use waybill_replication::protocol::CopyRequest;
 use waybill_replication::{CopyError, CopyEvent, CopyStream, OfferedCheckpoint};
@@ -13,6 +14,7 @@ use waybill_wal::{LogPosition, Lsn};
 
 use crate::archive::{Archive, RestorableEnd};
 use crate::checkpoint_upload::CheckpointUpload;
+use crate::clock_check::ClockCheck;
 use crate::continuity::{
     HistoryConflict, check_continuity, detect_shorter_fork, reject_later_jump,
 };
@@ -21,7 +23,7 @@ use crate::log_upload::LogUpload;
 use crate::probe::start_probes;
 use crate::progress::Coverage;
 use crate::reporting::{REPORT_INTERVAL, report_backup, request_checkpoint};
-use crate::{BackupOptions, BackupReport, Gap, Sources};
+use crate::{BackupOptions, BackupReport, Gap, Sources, convert_to_unix_us};
 
 /// The time that a node has to answer before a continuous backup also asks the others.
 const PROBE_DELAY: Duration = Duration::from_secs(2);
@@ -313,7 +315,7 @@ impl Backup<'_> {
     async fn receive_events(&mut self, session: &mut Session, address: &str) -> Result<()> {
         let (mut quorum_lsn, mut first_quorum_lsn) = (0, None);
         let mut next_report_time = Instant::now();
-        let mut freshness = Freshness::default();
+        let (mut freshness, mut clock_check) = (Freshness::default(), ClockCheck::default());
         let mut checkpoint_request = JoinSet::new();
         let is_continuous = self.options.is_continuous;
         loop {
@@ -338,7 +340,23 @@ impl Backup<'_> {
                         bail!(UnsuitableNode::Superseded(index?));
                     }
                 }
-                CopyEvent::Frames(batch) => session.log.push_frames(batch),
+                CopyEvent::Frames(batch) => {
+                    let last_lsn = batch.get_last().lsn;
+                    if freshness
+                        .get_required_lsn()
+                        .is_some_and(|lsn| lsn < last_lsn)
+                        && last_lsn >= quorum_lsn
+                        && !freshness.is_stale()
+                        && let Some(time_us) =
+                            batch.iter().last().as_ref().and_then(get_commit_time)
+                        && let now_us = convert_to_unix_us(SystemTime::now())
+                        && let Some(warning) =
+                            clock_check.check_commit(time_us, now_us, Instant::now())
+                    {
+                        tracing::warn!("{warning}");
+                    }
+                    session.log.push_frames(batch);
+                }
                 CopyEvent::FileChunk {
                     file_index,
                     offset,

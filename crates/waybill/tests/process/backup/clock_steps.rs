@@ -9,7 +9,7 @@ use tempfile::TempDir;
 
 use crate::harness::{
     Disk, Node, Repository, assert_contains, overwrite_bytes, preload_clock_library, run_command,
-    run_in_directory,
+    run_in_directory, wait_until,
 };
 
 /// Commits once with each clock offset, in seconds; `None` restarts the primary. Checks that the
@@ -102,8 +102,7 @@ fn time_with_offset_restores_idle_period_and_prints_commit_time() {
 }
 
 #[test]
-#[should_panic(expected = "the state of another time is restored")]
-fn clock_that_is_behind_until_a_restart_does_not_shift_the_restored_state() {
+fn time_is_that_of_a_primary_whose_clock_was_always_behind() {
     let (directory, repository) = (TempDir::new().unwrap(), Repository::create());
     let mut primary = Node::new(Disk::create_plain(), "");
     run_in_directory("init", &primary.disk.get_data_directory()).expect_status(0);
@@ -111,7 +110,8 @@ fn clock_that_is_behind_until_a_restart_does_not_shift_the_restored_state() {
     overwrite_bytes(&offset_path, 0, &(-3600_i64).to_ne_bytes());
     primary.start();
     primary.connect().execute_for_number("TABLE.CREATE t n INT");
-    let (time, digest) = (SystemTime::now(), primary.connect().get_digest());
+    let time = SystemTime::now() - Duration::from_secs(3600);
+    let digest = primary.connect().get_digest();
     primary
         .connect()
         .execute_for_number("COMMIT - INCR t k n 1");
@@ -124,7 +124,26 @@ fn clock_that_is_behind_until_a_restart_does_not_shift_the_restored_state() {
     repository.back_up(&primary, "");
     let arguments = format!("--time {}", humantime::format_rfc3339_micros(time));
     let restored = repository.restore(&arguments).connect().get_digest();
-    assert_eq!(restored, digest, "the state of another time is restored");
+    assert_eq!(restored, digest);
+}
+
+#[test]
+fn continuous_backup_warns_of_a_primary_whose_clock_is_behind() {
+    let (directory, repository) = (TempDir::new().unwrap(), Repository::create());
+    let mut primary = Node::create_primary("");
+    let offset_path = preload_clock_library(&mut primary, &directory);
+    overwrite_bytes(&offset_path, 0, &(-3600_i64).to_ne_bytes());
+    primary.kill();
+    primary.start();
+
+    let _archiver = repository.start_backup(&format!("--continuous --address {}", primary.address));
+
+    wait_until("the backup warns", || {
+        primary.connect().put_rows("a/", 1);
+        repository
+            .read_backup_log()
+            .contains(" s behind this machine's")
+    });
 }
 
 #[test]

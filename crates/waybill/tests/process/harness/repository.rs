@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
 use rustix::process::Signal;
-use tempfile::TempDir;
+use tempfile::{NamedTempFile, TempDir};
 
 use super::{
     Disk, Node, Output, assert_contains, build_command, generate_listen_address, report_skip,
@@ -46,6 +46,7 @@ pub struct Repository {
     pub directory: TempDir,
     /// The location on the S3 server.
     pub url: String,
+    backup_log: NamedTempFile,
 }
 
 impl Repository {
@@ -55,6 +56,7 @@ impl Repository {
             server: None,
             directory,
             url: "s3://bucket/ledger".to_owned(),
+            backup_log: NamedTempFile::new().unwrap(),
         }
     }
 
@@ -133,15 +135,21 @@ impl Repository {
     pub fn start_backup(&self, arguments: &str) -> BackgroundProcess {
         let arguments = format!("backup {arguments}");
         let mut command = self.build_command(&arguments);
+        self.backup_log.as_file().set_len(0).unwrap();
         // A killed backup leaves its spool behind.
         command.arg("--spool-dir").arg(self.directory.path());
         BackgroundProcess(
             command
                 .stdout(Stdio::null())
-                .stderr(Stdio::null())
+                .stderr(self.backup_log.reopen().unwrap())
                 .spawn()
                 .unwrap(),
         )
+    }
+
+    /// Returns the standard error of the last [`Self::start_backup`].
+    pub fn read_backup_log(&self) -> String {
+        fs::read_to_string(&self.backup_log).unwrap()
     }
 
     /// Returns the first and last LSN of each restorable range.
