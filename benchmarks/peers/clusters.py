@@ -143,10 +143,11 @@ class PeerCluster(Cluster):
 
 
 class WaybillCluster(Cluster):
-    """Waybill with its default settings."""
+    """Waybill with its default settings, and like the peers with asynchronous followers only."""
 
-    def __init__(self, settings):
+    def __init__(self, settings, serve_options=("--sync-followers=0",)):
         super().__init__("waybill", settings)
+        self.serve_options = serve_options
         self.processes = {}
 
     def start_nodes(self):
@@ -162,7 +163,7 @@ class WaybillCluster(Cluster):
     def start_node(self, index):
         directory = self.data_directory / f"node{index}"
         command = [self.settings.waybill_binary, "serve", "--data-dir", directory]
-        command += ["--listen", self.addresses[index]]
+        command += ["--listen", self.addresses[index], *self.serve_options]
         command += ["--follow", self.addresses[0]] if index else []
         cpu_lists = self.settings.node_cpu_lists
         command = pin_command(command, cpu_lists[index] if cpu_lists else None)

@@ -45,7 +45,7 @@ def print_window(cluster, window):
 
 def main():
     options = parse_options(__doc__)
-    cluster = WaybillCluster(create_settings(options))
+    cluster = WaybillCluster(create_settings(options), serve_options=())
     session = Session(cluster, options)
     arguments = ["--commit-rate", options.rates["waybill"][0]]
     arguments += ["--duration", options.ledger_duration, "--import-rows", options.import_rows]

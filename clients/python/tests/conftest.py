@@ -38,7 +38,7 @@ def wait_for_voters(addresses: list[str]) -> None:
     deadline = time.monotonic() + 120
     for address in addresses:
         with redis.Redis.from_url(f"redis://{address}") as node:
-            while node.info()["voter_count"] < len(addresses):
+            while node.info()["voter_count"] < min(len(addresses), 3):
                 assert time.monotonic() < deadline, f"timeout waiting for the voters of {address}"
                 time.sleep(0.01)
 

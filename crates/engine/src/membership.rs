@@ -47,6 +47,10 @@ pub struct Membership {
     /// disk. Format version 1 lacks it, so it is stored last in a frame and in a checkpoint.
     #[serde(skip)]
     pub process_ids: BTreeMap<NodeId, ProcessId>,
+    /// Whether an operator has set `sync_follower_count` to 0, so that it does not rise by itself.
+    /// It is stored after `process_ids`, and formats before version 4 lack it.
+    #[serde(skip)]
+    pub has_sync_opt_out: bool,
 }
 
 /// A membership and the LSN of the frame that holds it.
@@ -69,6 +73,11 @@ impl Membership {
         self.sync_follower_count > 0
     }
 
+    /// Sets `sync_follower_count`. A `count` of 0 then stays until an operator changes it.
+    pub fn set_sync_follower_count(&mut self, count: usize) {
+        (self.sync_follower_count, self.has_sync_opt_out) = (count, count == 0);
+    }
+
     /// Returns whether `other` has the same node ids as voters, and the same `sync_follower_count`.
     pub fn has_same_quorums(&self, other: &Self) -> bool {
         let [node_ids, other_ids] =
@@ -77,13 +86,17 @@ impl Membership {
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(self, &self.process_ids)).expect("a membership is serializable")
+        postcard::to_stdvec(&(self, &self.process_ids, self.has_sync_opt_out))
+            .expect("a membership is serializable")
     }
 
-    /// Reads `process_ids` from the `bytes` that follow the other fields.
-    pub(crate) fn decode_process_ids(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+    /// Reads `process_ids` and `has_sync_opt_out` from the `bytes` that follow the other fields.
+    pub(crate) fn decode_process_ids(&mut self, mut bytes: &[u8]) -> postcard::Result<()> {
         if !bytes.is_empty() {
-            self.process_ids = postcard::from_bytes(bytes)?;
+            (self.process_ids, bytes) = postcard::take_from_bytes(bytes)?;
+        }
+        if !bytes.is_empty() {
+            self.has_sync_opt_out = postcard::from_bytes(bytes)?;
         }
         if self.has_format_version_1() {
             self.remove_replaced_voters();
@@ -138,6 +151,7 @@ mod tests {
                 .into(),
             removed_ids: Vec::new(),
             process_ids: [(NodeId(0), ProcessId(7))].into(),
+            has_sync_opt_out: true,
         };
         let decode = |bytes: &[u8]| {
             LoggedMembership::decode(1, bytes)

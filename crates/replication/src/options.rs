@@ -16,7 +16,8 @@ pub struct NodeOptions {
     /// The `HOST:PORT` of the upstream. `None` runs the primary. A promotion overrides either.
     pub follow: Option<String>,
     /// The number of followers that must sync a commit, which a node that starts as the primary
-    /// logs. `None` keeps the logged number.
+    /// logs. `None` keeps the logged number, which rises from 0 to 1 with the third voter unless an
+    /// operator has set it.
     pub sync_follower_count: Option<usize>,
     /// Keeps a follower from becoming a voter.
     pub declines_vote: bool,
@@ -63,6 +64,11 @@ impl ReplicationTimings {
     /// a lack of commits, which overload can cause too, so it takes less than `election_timeout`.
     pub(crate) fn get_silence_timeout(&self) -> Duration {
         (self.election_timeout * 2 / 5).max(4 * self.heartbeat_interval)
+    }
+
+    /// Returns how long a voter must be absent before another follower replaces it: 10 s by default.
+    pub(crate) fn get_replacement_timeout(&self) -> Duration {
+        self.election_timeout * 40 / 3
     }
 }
 

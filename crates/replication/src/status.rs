@@ -168,6 +168,11 @@ impl NodeStatus {
                     .map_or(0, |membership| membership.sync_follower_count)
                     .to_string(),
             ),
+            (
+                "sync_opt_out",
+                u8::from(membership.is_some_and(|membership| membership.has_sync_opt_out))
+                    .to_string(),
+            ),
             ("voter_count", voters.len().to_string()),
             ("follower_count", self.followers.len().to_string()),
         ];

@@ -38,7 +38,8 @@ pub struct ServeOptions {
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub follow: Option<String>,
     /// Acknowledge a commit only once this many followers have synced it, and fail over
-    /// automatically. Logged when this node starts as the primary [default: the logged value, or 0]
+    /// automatically. With 0, the primary acknowledges alone. Logged when this node starts as the
+    /// primary [default: the logged value, which starts at 0 and becomes 1 with the third node]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(..=15))]
     pub sync_followers: Option<u8>,
     /// Keep this follower from becoming a voter

@@ -242,7 +242,7 @@ impl Settings {
             data_directory: PathBuf::from(DATA_DIRECTORY),
             advertise_address: self.format_address(index),
             follow: self.upstreams[index].map(|upstream| self.format_address(upstream)),
-            sync_follower_count: self.failover,
+            sync_follower_count: self.failover.or(Some(0)),
             allow_stale_reads: self.allows_stale_reads,
             database: self.database.clone(),
             // About a tenth of the defaults, so that a run spends few steps on waiting.

@@ -3,6 +3,7 @@
 mod commands;
 mod digests;
 mod discovery;
+mod durability;
 mod exit_status;
 mod freshness;
 mod logging;

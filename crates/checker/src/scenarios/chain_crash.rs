@@ -51,7 +51,7 @@ pub fn run_scenario(arguments: &RunArguments) -> Result<()> {
     arguments.with_cluster(
         FOLLOWER_COUNT,
         Topology::Star,
-        &["--log-retention=1GiB".to_owned()],
+        &["--sync-followers=0", "--log-retention=1GiB"].map(str::to_owned),
         |cluster, directory| {
             arguments
                 .check_under_load(cluster, directory, load, |recorder| {

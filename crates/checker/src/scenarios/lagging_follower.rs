@@ -26,23 +26,29 @@ pub fn run_scenario(arguments: &RunArguments) -> Result<()> {
         import_interval: Some(Duration::from_secs(30)),
         ..arguments.load.get_options()
     };
-    arguments.with_cluster(FOLLOWER_COUNT, Topology::Star, &[], |cluster, directory| {
-        // The primary keeps its default retention. The followers' default is too small for
-        // `check_resumed` to find all the frames that they caught up on.
-        for follower in &cluster.nodes[PRIMARY + 1..] {
-            follower
-                .lock()
-                .arguments
-                .push("--log-retention=4GiB".to_owned());
-        }
-        arguments
-            .check_under_load(cluster, directory, load, |recorder| {
-                resume_followers(cluster, recorder, lag_count)?;
-                restart_primary_without_follower(cluster, recorder)?;
-                reseed_follower(cluster, recorder)
-            })
-            .map(drop)
-    })
+    let serve_arguments = ["--sync-followers=0".to_owned()];
+    arguments.with_cluster(
+        FOLLOWER_COUNT,
+        Topology::Star,
+        &serve_arguments,
+        |cluster, directory| {
+            // The primary keeps its default retention. The followers' default is too small for
+            // `check_resumed` to find all the frames that they caught up on.
+            for follower in &cluster.nodes[PRIMARY + 1..] {
+                follower
+                    .lock()
+                    .arguments
+                    .push("--log-retention=4GiB".to_owned());
+            }
+            arguments
+                .check_under_load(cluster, directory, load, |recorder| {
+                    resume_followers(cluster, recorder, lag_count)?;
+                    restart_primary_without_follower(cluster, recorder)?;
+                    reseed_follower(cluster, recorder)
+                })
+                .map(drop)
+        },
+    )
 }
 
 /// Holds back three followers, by a partition, a pause and a power loss, for `lag_count` commits.

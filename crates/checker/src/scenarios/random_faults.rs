@@ -25,6 +25,7 @@ pub fn run_scenario(
         let mut random = SmallRng::seed_from_u64(seed);
         // The small values force re-seeds, spills of staged imports, and frequent checkpoints.
         let serve_arguments = [
+            "--sync-followers=0".to_owned(),
             format!(
                 "--test-memory-limit={}",
                 choose_item(&mut random, &["128MiB", "256MiB", "1GiB"])

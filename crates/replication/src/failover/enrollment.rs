@@ -7,10 +7,11 @@ use waybill_engine::{Membership, NodeId, Peer};
 use super::AdminCommand;
 use super::lost_members::{find_lost_member, find_member, has_name};
 use super::quorum::{Standing, Tally, find_standing};
+use super::redundancy::DEFAULT_VOTER_COUNT;
 use crate::protocol::Process;
 
-/// Followers become voters by themselves up to this number of voters, or up to `2k + 1`.
-const DEFAULT_VOTER_COUNT: usize = 5;
+/// Followers become voters by themselves up to this number of voters if the operator has set k to 0.
+const ASYNCHRONOUS_VOTER_COUNT: usize = 5;
 /// Keeps a membership within one frame.
 const MAX_VOTER_COUNT: usize = 31;
 const MAX_REMOVED_COUNT: usize = 64;
@@ -261,7 +262,7 @@ pub fn plan_command(
             }
             next.removed_ids.push(node_id);
         }
-        AdminCommand::SetSyncFollowerCount(count) => next.sync_follower_count = *count,
+        AdminCommand::SetSyncFollowerCount(count) => next.set_sync_follower_count(*count),
         AdminCommand::Promote(_) => unreachable!("a promotion changes no membership"),
     }
     confirm_processes(&mut next, followers);
@@ -279,7 +280,10 @@ pub fn plan_command(
 
 /// Returns whether a further follower becomes a voter by itself.
 pub fn has_free_voter_slot(membership: &Membership) -> bool {
-    let voter_limit = DEFAULT_VOTER_COUNT.max(2 * membership.sync_follower_count + 1);
+    let voter_limit = match membership.has_sync_opt_out {
+        true => ASYNCHRONOUS_VOTER_COUNT,
+        false => DEFAULT_VOTER_COUNT.max(2 * membership.sync_follower_count + 1),
+    };
     membership.voters.len() < voter_limit.min(MAX_VOTER_COUNT)
 }
 
@@ -297,7 +301,7 @@ fn count_live_voters(membership: &Membership, followers: &[LiveFollower]) -> usi
         .count()
 }
 
-fn can_commit(membership: &Membership, followers: &[LiveFollower]) -> bool {
+pub fn can_commit(membership: &Membership, followers: &[LiveFollower]) -> bool {
     let voters = (followers.iter())
         .filter(|follower| membership.find_voter(follower.peer.node_id).is_some())
         .map(|follower| (&follower.peer, follower.process));

@@ -18,6 +18,7 @@ use super::handover::{Handover, ResignationCause};
 use super::lease::Lease;
 use super::lost_members::format_loss_advice;
 use super::proof::describe_absent_voters;
+use super::redundancy::{AbsentVoters, plan_replacement, plan_rise};
 use super::stalled_voters::{describe_paused_voters, describe_withholding_voters};
 use super::survey::{StartedCall, Survey};
 use super::voter::{check_jump_limit, get_log_rank};
@@ -46,6 +47,7 @@ pub(crate) struct Leader {
     enrolling_until: Duration,
     followers: Vec<LiveFollower>,
     absent_followers: AbsentFollowers,
+    absent_voters: AbsentVoters,
     /// The frame that an operator is waiting for.
     pending: Option<PendingChange>,
     /// A change of voters that waits for the previous one to settle, and its deadline.
@@ -82,6 +84,7 @@ impl NodeState {
                 voters: Vec::new(),
                 removed_ids: Vec::new(),
                 process_ids: BTreeMap::new(),
+                has_sync_opt_out: false,
             },
         };
         membership.process_ids.insert(peer.node_id, self.process.id);
@@ -99,7 +102,7 @@ impl NodeState {
     }
 
     /// Returns the membership of an epoch frame, which names the `processes` of the voters, and no
-    /// voter that is declared lost. `--sync-followers` applies only if `is_restart`.
+    /// voter that is declared lost. `--sync-followers` changes k only if `is_restart`.
     pub(super) fn create_epoch_membership(
         &self,
         database: &Database,
@@ -107,9 +110,10 @@ impl NodeState {
         is_restart: bool,
     ) -> Membership {
         let mut membership = self.create_membership(database);
-        if is_restart {
-            let count = &mut membership.sync_follower_count;
-            *count = self.options.sync_follower_count.unwrap_or(*count);
+        if let Some(count) = self.options.sync_follower_count
+            && (is_restart || (count == 0 && !membership.is_synchronous()))
+        {
+            membership.set_sync_follower_count(count);
         }
         let create_follower = |(peer, process)| LiveFollower {
             peer,
@@ -142,6 +146,7 @@ impl Leader {
             enrolling_until: now,
             followers: Vec::new(),
             absent_followers: AbsentFollowers::default(),
+            absent_voters: AbsentVoters::default(),
             pending: None,
             deferred_command: None,
             jump_error: None,
@@ -664,6 +669,18 @@ impl Leader {
         };
         let plan_withdrawal =
             || plan_vote_withdrawal(&current.membership, &self.followers).filter(|_| is_committed);
+        let timeout = self.node.options.timings.get_replacement_timeout();
+        let absent_id =
+            (self.absent_voters).find_expired(now, timeout, &current.membership, &self.followers);
+        let may_add_redundancy = is_committed
+            && self.pending.is_none()
+            && !current.membership.has_sync_opt_out
+            && self.describe_possible_successors().is_none();
+        let plan_redundancy = || {
+            let membership = may_add_redundancy.then_some(&current.membership)?;
+            plan_rise(membership, &self.followers)
+                .or_else(|| plan_replacement(membership, absent_id?, &self.followers))
+        };
         // A third voter that is not committed yet does not make its replacement safe.
         let keeps_only_follower = |next: &Membership| {
             (current.membership.voters.iter()).all(|voter| {
@@ -684,6 +701,7 @@ impl Leader {
             .filter(keeps_only_follower)
             .or_else(plan_moves)
             .or_else(plan_withdrawal)
+            .or_else(plan_redundancy)
         {
             log_membership(tracker, &membership);
             self.enrolling_until = now + self.node.options.timings.heartbeat_interval;

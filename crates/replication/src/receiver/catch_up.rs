@@ -6,7 +6,7 @@ use waybill_engine::{Database, Membership};
 
 use super::Receiver;
 use crate::Role;
-use crate::failover::{Standing, find_standing, has_free_voter_slot};
+use crate::failover::{Standing, expects_rise, find_standing, has_free_voter_slot};
 use crate::node_state::Phase;
 
 /// A follower has caught up when it applies its upstream's quorum LSN this soon after learning it.
@@ -49,8 +49,8 @@ impl Receiver {
             && !database.is_synchronous()
     }
 
-    /// Returns whether the primary is about to make this process a voter. The node waits briefly
-    /// for that, so that an operator who sees it serving can count on its vote.
+    /// Returns whether the primary is about to make this process a voter, or to raise k. The node
+    /// waits briefly for that, so that an operator who sees it serving can count on its vote.
     fn expects_enrollment(&self, database: &Database) -> bool {
         let memberships = database.get_memberships();
         let is_pending = |membership: &Membership| match find_standing(
@@ -58,6 +58,7 @@ impl Receiver {
             &self.node.get_peer(),
             self.node.process,
         ) {
+            Some(_) if expects_rise(membership) => true,
             Some((_, Standing::Confirmed)) => false,
             Some((_, Standing::Restarted)) => membership.is_synchronous(),
             Some(_) => true,

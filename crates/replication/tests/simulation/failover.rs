@@ -21,6 +21,8 @@ pub const FORCE_PROMOTE: AdminCommand = AdminCommand::Promote(PromoteOptions {
 
 pub fn create_cluster(follower_count: usize, sync_follower_count: usize) -> Cluster {
     let mut cluster = Cluster::new();
+    // A restart keeps the logged count.
+    cluster.machines[PRIMARY].options.sync_follower_count = None;
     for _ in 0..follower_count {
         cluster.add_follower(PRIMARY);
     }

@@ -4,6 +4,7 @@ mod addresses;
 mod cascading;
 mod cloned_primaries;
 mod cluster;
+mod default_redundancy;
 mod directories;
 mod failover;
 mod follower_set_model;

@@ -34,6 +34,13 @@ fn offer_vote(cluster: &mut Cluster, index: usize) {
     cluster.run_for(SETTLING_TIME);
 }
 
+/// With k = 1, only three nodes become voters without a command.
+fn add_fourth_voter(cluster: &mut Cluster, primary_index: usize, index: usize) {
+    cluster.run_for(SETTLING_TIME);
+    let command = AdminCommand::AddVoter(index.to_string());
+    cluster.run_admin_command(primary_index, command).unwrap();
+}
+
 fn count_voters(cluster: &Cluster) -> usize {
     let memberships = cluster.get_database(PRIMARY).get_memberships();
     memberships.last().unwrap().membership.voters.len()
@@ -69,6 +76,9 @@ fn enrollment_waits_for_the_previous_change_or_a_declared_loss() {
         assert!(progress.contains("more voters (absent: "), "{progress}");
         cluster.start_node(SPARES[0]).unwrap();
         let node_id = cluster.get_status(SPARES[1]).node_id;
+        if !is_lost {
+            add_fourth_voter(&mut cluster, PRIMARY, SPARES[1]);
+        }
         cluster.wait_until(|cluster| {
             let memberships = cluster.get_database(PRIMARY).get_memberships();
             let newest = &memberships.last().unwrap().membership;
@@ -346,6 +356,9 @@ fn old_primary_is_a_voter_again_once_the_earlier_voter_returns_or_is_lost() {
         }
         assert_eq!(cluster.wait_for_primary(), successor);
         let node_id = cluster.get_status(PRIMARY).node_id;
+        if !is_lost {
+            add_fourth_voter(&mut cluster, spare, PRIMARY);
+        }
         cluster.wait_until(|cluster| {
             let membership = cluster.get_status(successor).membership.unwrap();
             membership.find_voter(node_id).is_some()

@@ -21,6 +21,7 @@ pub fn create_options(address: &str, follow: Option<&str>) -> NodeOptions {
         data_directory: DATA_DIRECTORY.into(),
         advertise_address: address.to_owned(),
         follow: follow.map(str::to_owned),
+        sync_follower_count: follow.is_none().then_some(0),
         database: DatabaseOptions {
             memory_limit_bytes: 256 << 20,
             log_retention_bytes: 0,

@@ -167,7 +167,7 @@ impl Demo<'_> {
         );
         let (lsn, outage) = restart.context("the primary did not restart")?;
         self.print_step(format_args!(
-            "It committed again {outage:.2?} after the kill. Clients resent their unanswered commits."
+            "An elected primary committed {outage:.2?} after the kill. Clients resent their unanswered commits."
         ))?;
 
         let outcome = match upload {

@@ -9,6 +9,7 @@ use serde_json::{Map, Value};
 use waybill_client::Info;
 
 use crate::discovery::{AddressOptions, DiscoveredNode, get_common_database_id};
+use crate::durability::Durability;
 use crate::table::print_table;
 
 #[derive(Args)]
@@ -40,6 +41,11 @@ pub async fn run(options: Options) -> Result<ExitCode> {
             "DETAIL",
         ];
         print_table(header, &nodes.iter().map(format_row).collect::<Vec<_>>())?;
+        let infos = nodes.iter().filter_map(|node| node.info.as_ref().ok());
+        let newest = infos.max_by_key(|info| (info.get_u64("term"), info.is_primary()));
+        if let Some(durability) = newest.and_then(Durability::parse) {
+            writeln!(io::stdout(), "{}", durability.describe())?;
+        }
         for node in &nodes {
             for problem in node.info.iter().flat_map(list_problems) {
                 writeln!(io::stderr(), "{}: {problem}", node.address)?;

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use waybill_bench::Topology;
-use waybill_client::Connector;
+use waybill_client::{Connector, Info};
 use waybill_replication::{Role, StoppedNode, read_database_id};
 use waybill_vfs::{OsFileSystem, SharedFileSystem};
 
@@ -30,6 +30,8 @@ use crate::request::fetch_info;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Nodes that do not serve, and make no progress for this long, wait for a node or the operator.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// From this number of nodes on, commits wait for a follower by default.
+const MIN_SYNCHRONOUS_NODE_COUNT: usize = 3;
 const PRIMARY_NAME: &str = "primary";
 const FOLLOWER_NAME_PREFIX: &str = "follower-";
 
@@ -154,7 +156,7 @@ impl Cluster {
         }
     }
 
-    /// Waits until each node has either served or halted on corruption. Fails if the others are
+    /// Waits until each node has either served with its final k or halted on corruption. Fails if the others are
     /// stalled while a node is not running, because they may wait for it forever.
     pub async fn wait_until_serving(&self) -> Result<()> {
         let mut nodes: Vec<_> = self.nodes.iter().collect();
@@ -164,7 +166,7 @@ impl Cluster {
             for node in std::mem::take(&mut nodes) {
                 let reason = match fetch_info(&node.address, &self.connector).await {
                     _ if node.has_halted() => continue,
-                    Ok(info) if info.is_serving() => continue,
+                    Ok(info) if info.is_serving() && !self.expects_rise(&info) => continue,
                     Ok(info) => {
                         let [state, progress, lsn] = ["state", "progress", "durable_lsn"]
                             .map(|name| info.get(name).unwrap_or_default());
@@ -189,6 +191,14 @@ impl Cluster {
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Returns whether the node with `info` has yet to see k rise to 1, for which enough nodes run.
+    fn expects_rise(&self, info: &Info) -> bool {
+        let running_nodes = self.nodes.iter().filter(|node| !node.has_halted());
+        running_nodes.count() >= MIN_SYNCHRONOUS_NODE_COUNT
+            && !self.get_primary().has_halted()
+            && ["sync_followers", "sync_opt_out"].map(|name| info.get_u64(name)) == [Some(0); 2]
     }
 
     fn report_stall(&self, reasons: &str) -> Result<()> {

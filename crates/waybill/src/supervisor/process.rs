@@ -150,11 +150,11 @@ fn bind_to_parent(parent: Pid) -> io::Result<()> {
     Ok(())
 }
 
-/// Asks `child` to shut down, and kills it if it does not.
+/// Asks `child` to shut down without a hand-over, because all nodes stop, and kills it if it does not.
 pub async fn stop_process(child: &mut Child) -> io::Result<ExitStatus> {
     // `id` is `None` once the child has been reaped, so a reused pid is never signalled.
     if let Some(pid) = child.id().and_then(|id| Pid::from_raw(id as i32)) {
-        kill_process(pid, Signal::TERM)?;
+        kill_process(pid, Signal::INT)?;
     }
     if (tokio::time::timeout(SHUTDOWN_TIMEOUT, child.wait()).await).is_err() {
         child.start_kill()?;

@@ -5,6 +5,7 @@ use waybill_faultfs::{Fault, Operation, Survival};
 use waybill_faultfs::generate_filler;
 use waybill_wal::FRAME_HEADER_BYTES;
 
+use crate::failover::wait_for_primary;
 use crate::harness::{Connection, Disk, Load, Node, Proxy, TIMEOUT, assert_contains, wait_until};
 
 /// Sends a part of 15 rows, each of which almost fills a frame.
@@ -45,14 +46,15 @@ fn kill_at_frame_1500_of_chain_drops_only_chain() {
     primary.kill();
     primary.start();
 
-    let mut client = primary.connect();
+    let successor = wait_for_primary(followers.iter().chain([&primary]));
+    let mut client = successor.connect();
     assert_contains(
         &client.execute(&format!("COMMIT - IMPORT {import_id} {PART_COUNT}")),
         "is not open",
     );
     client.put_rows("small/later", 1);
     for node in followers.iter().chain([&primary]) {
-        node.assert_same_data(&primary);
+        node.assert_same_data(successor);
         let mut client = node.connect();
         assert_eq!(client.count_rows("import/"), 0);
         assert_eq!(client.count_rows("small/"), PART_COUNT + 1);

@@ -155,7 +155,8 @@ async fn replaying_feed_from_alternating_nodes_reproduces_rows_and_versions() {
     connection.execute_for_number("DB.CHECKPOINT");
     primary.kill();
     primary.start();
-    let last_lsn = primary.connect().put_rows("last/", 1);
+    let successor = crate::failover::wait_for_primary(followers.iter().chain([&primary]));
+    let last_lsn = successor.connect().put_rows("last/", 1);
 
     let client = Client::connect([
         &primary.address,

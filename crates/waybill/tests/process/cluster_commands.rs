@@ -8,8 +8,8 @@ use tempfile::tempdir;
 use waybill_testkit::Process;
 
 use crate::harness::{
-    Connection, Load, Node, Output, TestCluster, assert_contains, build_command, dump_frames,
-    is_running, report_skip, run_command, run_in_directory, send_signal, wait_until,
+    ASYNCHRONOUS, Connection, Load, Node, Output, TestCluster, assert_contains, build_command,
+    dump_frames, is_running, report_skip, run_command, run_in_directory, send_signal, wait_until,
 };
 
 #[test]
@@ -54,7 +54,7 @@ fn cluster_restarts_a_killed_node_and_stops_on_sigint() {
         .run_client_command("status --json")
         .parse_json_lines();
     assert_eq!(nodes[0]["role"], "primary");
-    assert_eq!(nodes[0]["address"], *cluster.addresses[0]);
+    assert!(nodes[0]["term"].as_u64() > Some(1), "{}", nodes[0]);
     let output = cluster.run_client_command("verify").expect_status(0);
     assert!(output.stdout.contains("3 nodes are identical"));
 
@@ -66,9 +66,30 @@ fn cluster_restarts_a_killed_node_and_stops_on_sigint() {
 }
 
 #[test]
+fn cluster_is_synchronous_from_three_nodes_on_and_status_says_so() {
+    for (follower_count, options, expected) in [
+        (1, "", "on 1 machine when it is acknowledged, so losing"),
+        (
+            2,
+            ASYNCHRONOUS,
+            "`waybill member sync-followers 1` makes it 2",
+        ),
+        (2, "", "on 2 nodes, but possibly on only 1 machine,"),
+        (4, "", "1 of 2 voting followers. A lost primary is replaced"),
+    ] {
+        let directory = tempdir().unwrap();
+        for _ in 0..2 {
+            let mut cluster = TestCluster::start_with(directory.path(), follower_count, options);
+            assert_contains(&cluster.run_client_command("status").stdout, expected);
+            assert_eq!(cluster.stop_with_signal(Signal::INT), Some(0));
+        }
+    }
+}
+
+#[test]
 fn cluster_keeps_its_promoted_primary_when_it_restarts_on_other_ports() {
     let directory = tempdir().unwrap();
-    let mut cluster = TestCluster::start(directory.path(), 2);
+    let mut cluster = TestCluster::start_with(directory.path(), 2, ASYNCHRONOUS);
     let promotion = format!("promote --address {}", cluster.addresses[1]);
     run_command(&mut build_command(&promotion)).expect_status(0);
     cluster.stop_with_signal(Signal::TERM);

@@ -5,8 +5,8 @@ use std::{fs, thread};
 use rustix::process::Signal;
 
 use crate::harness::{
-    Disk, Node, Output, assert_contains, build_command, check_repeatedly, dump_frames, run_command,
-    run_in_directory, run_with_load, wait_until,
+    ASYNCHRONOUS, Disk, Node, Output, assert_contains, build_command, check_repeatedly,
+    dump_frames, run_command, run_in_directory, run_with_load, wait_until,
 };
 
 /// Keeps a slow machine from causing an election in a test that expects none.
@@ -14,7 +14,9 @@ pub const NO_ELECTION: &str = "--election-timeout 1h";
 
 /// Returns a primary with the table `t`, and its followers, once all of them are voters.
 pub fn start_cluster<const N: usize>(sync_follower_count: usize, arguments: &str) -> [Node; N] {
-    let primary = Node::create_primary(arguments);
+    // Up to five nodes enroll with k = 0. A restart keeps the k that is logged below.
+    let mut primary = Node::create_primary(&format!("{ASYNCHRONOUS} {arguments}"));
+    primary.arguments = arguments.to_owned();
     let follower = |_| Node::create_follower_on(Disk::create_plain(), &primary.address, arguments);
     let mut nodes: Vec<_> = (1..N).map(follower).collect();
     primary.wait_for_info("voter_count", &N.to_string());

@@ -4,7 +4,9 @@ use std::fs;
 
 use waybill_faultfs::FaultFileSystem;
 
-use crate::harness::{Disk, Node, assert_contains, check_repeatedly, run_in_directory, wait_until};
+use crate::harness::{
+    ASYNCHRONOUS, Disk, Node, assert_contains, check_repeatedly, run_in_directory, wait_until,
+};
 
 const READ: &str = "READ GET t a";
 
@@ -55,14 +57,15 @@ fn check_read(node: &Node, expected: &str) -> bool {
     !is_refused
 }
 
-/// Gives the primary `primary_image`, and one follower each image in turn. Another follower keeps
+/// Gives an asynchronous primary `primary_image`, and one follower each image in turn. Another follower keeps
 /// its disk: if every disk is rolled back, nothing can tell.
 fn check_all_follower_images(primary_image: Image) {
     for follower_image in IMAGES {
         println!("primary_image={primary_image:?} follower_image={follower_image:?}");
-        let (Some(mut primary), Some(disk)) =
-            (Node::create_faulty_primary(""), Disk::mount_faulty())
-        else {
+        let (Some(mut primary), Some(disk)) = (
+            Node::create_faulty_primary(ASYNCHRONOUS),
+            Disk::mount_faulty(),
+        ) else {
             return;
         };
         let mut follower = Node::create_follower_on(disk, &primary.address, "");

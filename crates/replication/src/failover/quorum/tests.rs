@@ -37,6 +37,7 @@ pub fn create_membership(
         process_ids: process_ids.collect(),
         voters,
         removed_ids: Vec::new(),
+        has_sync_opt_out: sync_follower_count == 0,
     }
 }
 

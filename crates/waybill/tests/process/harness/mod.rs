@@ -27,7 +27,7 @@ pub use counter_load::run_with_load;
 pub use disk::{Disk, flip_bit, overwrite_bytes};
 pub use http::send_http_request;
 pub use load::Load;
-pub use node::Node;
+pub use node::{ASYNCHRONOUS, Node};
 pub use repository::{BackgroundProcess, Repository};
 pub use secrets::{PASSWORD_SUFFIX, Secrets};
 pub use waybill_testkit::{DumpedFrame, Proxy};

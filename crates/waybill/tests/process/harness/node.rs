@@ -13,8 +13,8 @@ use super::{
     generate_listen_address, run_in_directory, send_signal, wait_until,
 };
 
-/// A primary enrolls followers until it has this many voters.
-const AUTOMATIC_VOTER_COUNT: usize = 5;
+/// Keeps a primary from waiting for followers, however many it has.
+pub const ASYNCHRONOUS: &str = "--sync-followers 0";
 
 pub struct Node {
     process: Option<Process>,
@@ -65,8 +65,9 @@ impl Node {
         node
     }
 
-    /// Waits until this follower of a primary is a voter, or the voters are complete. On a slow
-    /// machine it serves earlier, and the membership frame would take an LSN during the test.
+    /// Waits until this follower of a primary is a voter, or the voters are complete, and k has
+    /// risen if it will. On a slow machine it serves earlier, and a membership frame would take an
+    /// LSN during the test.
     #[track_caller]
     fn wait_for_enrollment(&self) {
         let mut connection = self.connect();
@@ -76,8 +77,14 @@ impl Node {
             let mut voters = info
                 .lines()
                 .filter(|line| line.starts_with("voter") && line.contains("node_id="));
-            voters.clone().count() >= AUTOMATIC_VOTER_COUNT
-                || voters.any(|line| line.ends_with(&voter_suffix))
+            let voter_count = voters.clone().count();
+            let has_opt_out = info.contains("sync_opt_out:1");
+            let expects_rise =
+                voter_count >= 3 && !has_opt_out && info.contains("sync_followers:0");
+            let max_voter_count = if has_opt_out { 5 } else { 3 };
+            !expects_rise
+                && (voter_count >= max_voter_count
+                    || voters.any(|line| line.ends_with(&voter_suffix)))
         });
     }
 
