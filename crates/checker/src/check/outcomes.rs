@@ -137,6 +137,16 @@ impl<'a> Outcomes<'a> {
             (None, _) => {}
         }
 
+        // A `COMMIT.RESOLVE` whose reply was lost may have fenced the id too.
+        let reports_lost_fence = |rejection: &Exchange| {
+            commit_lsn.is_none()
+                && rejection.reply.trim_ascii_end().ends_with(b"as absent")
+                && group.iter().any(|other| {
+                    matches!(other.command, Command::Resolve { .. })
+                        && other.exchange.is_indeterminate()
+                        && other.exchange.sent_ns < rejection.received_ns
+                })
+        };
         for entry in attempts().filter(|entry| is_rejected(entry.exchange)) {
             let is_id_reused = commit_lsn.is_some() && Some(&entry.exchange.request) != request;
             let mut executions = vec![entry.exchange];
@@ -158,7 +168,7 @@ impl<'a> Outcomes<'a> {
                     Promise::ExactlyOnce,
                     "COMMITTED for an id that has no commit with other operations",
                 ),
-                Some(b"ERR") if is_fenced => {}
+                Some(b"ERR") if is_fenced || reports_lost_fence(entry.exchange) => {}
                 _ => self.rejections.push(RejectedAttempt {
                     entry,
                     commit_lsn,

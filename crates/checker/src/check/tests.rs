@@ -146,6 +146,20 @@ fn detects_disagreement_about_a_commit_id() {
 }
 
 #[test]
+fn lost_resolve_justifies_only_the_error_of_a_fenced_id() {
+    assert_detects(
+        "COMMIT.RESOLVE a -> ?
+         0.1 COMMIT a DELETE t x -> -ERR reported it as absent
+         0.1 COMMIT b DELETE t x -> 3",
+        &[
+            ("a -> ?", "a -> -READONLY", JustifiedError),
+            ("reported it as absent", "unknown table", JustifiedError),
+            ("COMMIT b", "COMMIT a", JustifiedError),
+        ],
+    );
+}
+
+#[test]
 fn lost_resolve_explains_one_unknown_lsn_before_its_repetition() {
     assert_detects(
         "COMMIT.RESOLVE a -> ?
