@@ -10,15 +10,15 @@ use waybill_engine::{Database, EpochStart, Membership};
 use waybill_wal::Lsn;
 
 use super::enrollment::{
-    LiveFollower, confirm_processes, is_live, plan_address_changes, plan_command, plan_enrollment,
-    plan_vote_withdrawal, set_voter,
+    LiveFollower, confirm_processes, has_free_voter_slot, is_live, plan_address_changes,
+    plan_command, plan_enrollment, plan_vote_withdrawal, set_voter,
 };
 use super::follower_set::{AbsentFollowers, announce_followers};
 use super::handover::{Handover, ResignationCause};
 use super::lease::Lease;
 use super::lost_members::format_loss_advice;
 use super::proof::describe_absent_voters;
-use super::redundancy::{AbsentVoters, plan_replacement, plan_rise};
+use super::redundancy::{AbsentVoters, plan_reduction, plan_replacement, plan_rise};
 use super::stalled_voters::{describe_paused_voters, describe_withholding_voters};
 use super::survey::{StartedCall, Survey};
 use super::voter::{check_jump_limit, get_log_rank};
@@ -48,6 +48,8 @@ pub(crate) struct Leader {
     followers: Vec<LiveFollower>,
     absent_followers: AbsentFollowers,
     absent_voters: AbsentVoters,
+    /// The voters before the promotion of this node added one, until their number is restored.
+    target_voter_count: Option<usize>,
     /// The frame that an operator is waiting for.
     pending: Option<PendingChange>,
     /// A change of voters that waits for the previous one to settle, and its deadline.
@@ -147,6 +149,7 @@ impl Leader {
             followers: Vec::new(),
             absent_followers: AbsentFollowers::default(),
             absent_voters: AbsentVoters::default(),
+            target_voter_count: None,
             pending: None,
             deferred_command: None,
             jump_error: None,
@@ -156,6 +159,10 @@ impl Leader {
     /// Logs the epoch frame and starts accepting followers, unless the node refuses service.
     pub fn start_epoch(&mut self, now: Duration, epoch: &EpochStart, reply: Option<AdminReply>) {
         let own = (self.node.get_peer(), self.node.process);
+        self.target_voter_count = (self.database.get_memberships().last())
+            .map(|logged| &logged.membership)
+            .filter(|membership| membership.is_synchronous() && !has_free_voter_slot(membership))
+            .map(|membership| membership.voters.len());
         self.tracker = self.node.update_shared(|shared| {
             if shared.role == Role::Primary && shared.halt.is_some() {
                 return None;
@@ -676,9 +683,14 @@ impl Leader {
             && self.pending.is_none()
             && !current.membership.has_sync_opt_out
             && self.describe_possible_successors().is_none();
+        (self.target_voter_count).take_if(|count| current.membership.voters.len() <= *count);
         let plan_redundancy = || {
             let membership = may_add_redundancy.then_some(&current.membership)?;
             plan_rise(membership, &self.followers)
+                .or_else(|| {
+                    self.target_voter_count
+                        .and(plan_reduction(membership, &self.followers))
+                })
                 .or_else(|| plan_replacement(membership, absent_id?, &self.followers))
         };
         // A third voter that is not committed yet does not make its replacement safe.

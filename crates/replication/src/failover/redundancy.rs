@@ -41,6 +41,12 @@ fn is_ready(followers: &[LiveFollower], voter: &Peer) -> bool {
     (followers.iter()).any(|follower| follower.is_ready && follower.peer.node_id == voter.node_id)
 }
 
+fn count_ready_voters(membership: &Membership, followers: &[LiveFollower]) -> usize {
+    (membership.voters.iter())
+        .filter(|voter| voter.node_id != membership.primary_id && is_ready(followers, voter))
+        .count()
+}
+
 /// Returns whether k rises from 0 as soon as the voters of `membership` are ready.
 pub(crate) fn expects_rise(membership: &Membership) -> bool {
     !(membership.is_synchronous() || membership.has_sync_opt_out)
@@ -50,21 +56,30 @@ pub(crate) fn expects_rise(membership: &Membership) -> bool {
 /// Returns the next step of an asynchronous membership towards three voters and k = 1, once two
 /// voting followers are ready. Further voters leave first, one at a time and the absent ones first.
 pub(super) fn plan_rise(current: &Membership, followers: &[LiveFollower]) -> Option<Membership> {
-    let (ready, absent): (Vec<&Peer>, Vec<&Peer>) = (current.voters.iter())
-        .filter(|voter| voter.node_id != current.primary_id)
-        .partition(|voter| is_ready(followers, voter));
-    if !expects_rise(current) || ready.len() + 1 < DEFAULT_VOTER_COUNT {
+    if !expects_rise(current) || count_ready_voters(current, followers) + 1 < DEFAULT_VOTER_COUNT {
         return None;
     }
-    let mut next = current.clone();
     if current.voters.len() > DEFAULT_VOTER_COUNT {
-        let surplus = absent.last().or(ready.last())?;
-        next.voters.retain(|voter| voter != *surplus);
-    } else {
-        next.set_sync_follower_count(1);
+        return plan_reduction(current, followers);
     }
+    let mut next = current.clone();
+    next.set_sync_follower_count(1);
     confirm_processes(&mut next, followers);
     Some(next)
+}
+
+/// Returns the membership without one voting follower, an absent one if there is any.
+pub(super) fn plan_reduction(
+    current: &Membership,
+    followers: &[LiveFollower],
+) -> Option<Membership> {
+    let surplus = (current.voters.iter())
+        .filter(|voter| voter.node_id != current.primary_id)
+        .max_by_key(|voter| !is_ready(followers, voter))?;
+    let mut next = current.clone();
+    next.voters.retain(|voter| voter != surplus);
+    confirm_processes(&mut next, followers);
+    can_commit(&next, followers).then_some(next)
 }
 
 /// Returns the membership in which a ready follower without a vote replaces the voter `absent_id`.
@@ -81,10 +96,7 @@ pub(super) fn plan_replacement(
     })?;
     // The change commits only on voters that both memberships have. Without enough of those, it
     // would block the operator's remedy.
-    let retained_count = (current.voters.iter())
-        .filter(|voter| is_ready(followers, voter))
-        .count();
-    if retained_count < current.sync_follower_count.max(1) {
+    if count_ready_voters(current, followers) < current.sync_follower_count.max(1) {
         return None;
     }
     let mut next = current.clone();

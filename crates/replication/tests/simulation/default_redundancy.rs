@@ -126,6 +126,17 @@ fn five_nodes_survive_the_loss_of_three_primaries() {
 }
 
 #[test]
+fn promoted_follower_without_a_vote_takes_that_of_another() {
+    let mut cluster = create_default_cluster(4);
+    for index in [3, 4] {
+        cluster.run_admin_command(index, PROMOTE).unwrap();
+        cluster.run_for(Duration::from_secs(1));
+        let (sync_follower_count, voters) = get_quorum(&cluster, index);
+        assert_eq!((sync_follower_count, voters.len()), (1, 3));
+    }
+}
+
+#[test]
 fn explicit_zero_stays_across_a_checkpoint_a_restart_and_a_switchover() {
     let mut cluster = create_default_cluster(2);
     let command = AdminCommand::SetSyncFollowerCount(0);
