@@ -94,6 +94,17 @@ impl Info {
         self.get_text("role") == "primary" && self.is_serving()
     }
 
+    /// Returns whether the newest membership that this node knows has the voter `node_id`.
+    pub fn has_voter(&self, node_id: &str) -> bool {
+        self.list_items("voter")
+            .any(|voter| voter.contains(&format!("node_id={node_id}")))
+    }
+
+    /// Returns the values of the fields `{prefix}0`, `{prefix}1` and so on.
+    pub fn list_items(&self, prefix: &str) -> impl Iterator<Item = &str> {
+        (0..).map_while(move |index| Some(self.0.get(&format!("{prefix}{index}"))?.as_str()))
+    }
+
     pub fn get_number(&self, name: &str) -> Result<u64> {
         self.get_text(name)
             .parse()

@@ -31,7 +31,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Checks Waybill's promises under load and faults. Exits with status 1 on a violation.
 #[derive(Parser)]
 enum Command {
-    /// Runs a primary and four followers under load and random faults.
+    /// Runs a primary with `--sync-followers 0` and four followers under load and random faults.
     Faults {
         #[command(flatten)]
         arguments: RunArguments,
@@ -48,8 +48,7 @@ enum Command {
     LargeLog(RunArguments),
     /// Lets followers fall 2.4 million commits behind, and one behind the retained log.
     LaggingFollower(RunArguments),
-    /// Destroys, pauses, partitions and replaces the primary of a cluster with 2 synchronous
-    /// followers of 4.
+    /// Destroys, pauses, partitions and replaces the primary of a cluster with four followers.
     Failover {
         #[command(flatten)]
         arguments: RunArguments,

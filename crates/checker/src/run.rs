@@ -58,12 +58,20 @@ pub struct RunArguments {
     /// Uses plain directories instead of in-memory FUSE mounts, and so skips power loss.
     #[arg(long)]
     pub no_fuse: bool,
+    /// The `--sync-followers` of every node [default: none, which gives 1 from three nodes on]
+    #[arg(long)]
+    pub sync_followers: Option<u8>,
     /// Further arguments of `waybill serve`.
     #[arg(last = true)]
     pub serve_arguments: Vec<String>,
 }
 
 impl RunArguments {
+    /// Returns whether commits wait for a follower in a cluster of three or more nodes.
+    pub fn is_synchronous(&self) -> bool {
+        self.sync_followers != Some(0)
+    }
+
     /// Calls `run` with a new cluster, whose nodes are not started, and its working directory.
     /// `default_arguments` are `waybill serve` options as `--name=value`. Fails also if a node has
     /// exceeded its memory limit.
@@ -88,6 +96,7 @@ impl RunArguments {
             .filter(|default| !is_overridden(default))
             .chain(&self.serve_arguments)
             .cloned()
+            .chain((self.sync_followers).map(|count| format!("--sync-followers={count}")))
             .collect();
         println!(
             "seed {}, scale {}, serve arguments {arguments:?}",

@@ -5,10 +5,12 @@ mod node;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use waybill_testkit::{Disk, Image, Proxy};
 
+use crate::connection::{Info, wait_until};
+use crate::load::RECOVERY_TIMEOUT;
 pub use node::{CORRUPTION_STATUS, Node};
 
 pub const PRIMARY: usize = 0;
@@ -100,6 +102,38 @@ impl Cluster {
         self.nodes
             .iter()
             .try_for_each(|node| node.lock().wait_until_serving().map(drop))
+    }
+
+    /// Returns the indexes of the followers of `primary` that have a vote, and of the others. Waits
+    /// until all nodes answer, and the voters are complete and are all among them.
+    pub fn wait_for_voters(&self, primary: impl Fn() -> usize) -> Result<[Vec<usize>; 2]> {
+        let fetch_infos = || (self.addresses.iter()).map(|&address| Info::fetch(address));
+        let mut followers = [Vec::new(), Vec::new()];
+        let is_complete = wait_until(RECOVERY_TIMEOUT, || {
+            let Ok(infos) = fetch_infos().collect::<Result<Vec<_>>>() else {
+                return Ok(false);
+            };
+            let primary = primary();
+            let info = &infos[primary];
+            let expected_count = match info.get_number("sync_followers")? {
+                0 if info.get_number("sync_opt_out")? == 0 => return Ok(false),
+                0 => infos.len(),
+                count => infos.len().min(2 * count as usize + 1),
+            };
+            followers = (0..infos.len())
+                .filter(|&index| index != primary)
+                .partition(|&index| info.has_voter(infos[index].get_text("node_id")))
+                .into();
+            Ok(info.is_serving_primary()
+                && info.get_number("voter_count")? == expected_count as u64
+                && followers[0].len() + 1 == expected_count)
+        })?;
+        ensure!(
+            is_complete,
+            "the voters are not complete: {:?}",
+            fetch_infos().collect::<Vec<_>>()
+        );
+        Ok(followers)
     }
 
     /// Returns a stopped node with `image` and the command line of the node at `index` of a mesh.

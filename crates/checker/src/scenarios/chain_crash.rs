@@ -51,16 +51,20 @@ pub fn run_scenario(arguments: &RunArguments) -> Result<()> {
     arguments.with_cluster(
         FOLLOWER_COUNT,
         Topology::Star,
-        &["--sync-followers=0", "--log-retention=1GiB"].map(str::to_owned),
+        &["--log-retention=1GiB".to_owned()],
         |cluster, directory| {
             arguments
                 .check_under_load(cluster, directory, load, |recorder| {
-                    let reseed_counts = get_reseed_counts(cluster)?;
                     for point in CRASH_POINTS {
-                        crash_during_import(cluster, recorder, load, point, &mut random)
+                        let [voters, others] =
+                            cluster.wait_for_voters(|| recorder.get_primary().1)?;
+                        let crashed = [recorder.get_primary().1, voters[0]];
+                        let running = [&voters[1..], &others].concat();
+                        let reseed_counts = get_reseed_counts(cluster, &running)?;
+                        crash_during_import(cluster, crashed, recorder, load, point, &mut random)
                             .with_context(|| format!("at {point:?}"))?;
                         ensure!(
-                            get_reseed_counts(cluster)? == reseed_counts,
+                            get_reseed_counts(cluster, &running)? == reseed_counts,
                             "a follower re-seeded after the crash at {point:?}"
                         );
                     }
@@ -71,17 +75,17 @@ pub fn run_scenario(arguments: &RunArguments) -> Result<()> {
     )
 }
 
-/// Covers the followers that never crash, because a restart may reset the count.
-fn get_reseed_counts(cluster: &Cluster) -> Result<Vec<u64>> {
-    let addresses = cluster.addresses[2..].iter();
-    addresses
-        .map(|&address| Info::fetch(address)?.get_number("reseed_count"))
+/// `indexes` must be followers that do not crash, because a restart may reset the count.
+fn get_reseed_counts(cluster: &Cluster, indexes: &[usize]) -> Result<Vec<u64>> {
+    (indexes.iter())
+        .map(|&index| Info::fetch(cluster.addresses[index])?.get_number("reseed_count"))
         .collect()
 }
 
-/// Cuts the power of the primary and the first follower at `point`, and restarts them.
+/// Cuts the power of the primary and the follower in `indexes` at `point`, and restarts them.
 fn crash_during_import(
     cluster: &Cluster,
+    indexes: [usize; 2],
     recorder: &Recorder,
     load: LoadOptions,
     point: CrashPoint,
@@ -110,7 +114,7 @@ fn crash_during_import(
         wait_for_recovery(recorder)?;
     }
 
-    let (mut primary, mut follower) = (cluster.nodes[0].lock(), cluster.nodes[1].lock());
+    let [mut primary, mut follower] = indexes.map(|index| cluster.nodes[index].lock());
     let file_system = primary.disk.get_file_system().cloned();
     let mut crash = || crash_nodes(&mut [&mut primary, &mut follower], true, random);
     let reply = match point {

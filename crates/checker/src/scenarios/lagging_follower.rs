@@ -4,7 +4,7 @@
 //! The history check shows that none skips or repeats a commit. In addition, a follower that
 //! resumed must not have re-seeded, and its own log must hold every LSN exactly once.
 
-use std::fs;
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -17,8 +17,14 @@ use crate::load::{LoadOptions, RECOVERY_TIMEOUT, Recorder, wait_for_recovery};
 use crate::run::RunArguments;
 
 const LAG_COMMIT_COUNT: f64 = 2_400_000.0;
+/// Four default election timeouts. After one, an asynchronous primary drops an absent follower.
+const DROP_DURATION: Duration = Duration::from_secs(3);
 
 pub fn run_scenario(arguments: &RunArguments) -> Result<()> {
+    ensure!(
+        arguments.sync_followers <= Some(1),
+        "three of four followers lag, so --sync-followers must be at most 1"
+    );
     let scale = arguments.load.scale;
     // The duration shrinks with the rate, so that a small scale is also quick.
     let lag_count = (LAG_COMMIT_COUNT * scale * scale.min(1.0)).ceil() as u64;
@@ -26,34 +32,38 @@ pub fn run_scenario(arguments: &RunArguments) -> Result<()> {
         import_interval: Some(Duration::from_secs(30)),
         ..arguments.load.get_options()
     };
-    let serve_arguments = ["--sync-followers=0".to_owned()];
-    arguments.with_cluster(
-        FOLLOWER_COUNT,
-        Topology::Star,
-        &serve_arguments,
-        |cluster, directory| {
-            // The primary keeps its default retention. The followers' default is too small for
-            // `check_resumed` to find all the frames that they caught up on.
-            for follower in &cluster.nodes[PRIMARY + 1..] {
-                follower
-                    .lock()
-                    .arguments
-                    .push("--log-retention=4GiB".to_owned());
-            }
-            arguments
-                .check_under_load(cluster, directory, load, |recorder| {
-                    resume_followers(cluster, recorder, lag_count)?;
+    arguments.with_cluster(FOLLOWER_COUNT, Topology::Star, &[], |cluster, directory| {
+        // The primary keeps its default retention. The followers' default is too small for
+        // `check_resumed` to find all the frames that they caught up on.
+        for follower in &cluster.nodes[PRIMARY + 1..] {
+            follower
+                .lock()
+                .arguments
+                .push("--log-retention=4GiB".to_owned());
+        }
+        arguments
+            .check_under_load(cluster, directory, load, |recorder| {
+                resume_followers(cluster, recorder, lag_count)?;
+                if !arguments.is_synchronous() {
                     restart_primary_without_follower(cluster, recorder)?;
-                    reseed_follower(cluster, recorder)
-                })
-                .map(drop)
-        },
-    )
+                }
+                reseed_follower(cluster, recorder)
+            })
+            .map(drop)
+    })
+}
+
+/// Returns three followers without which commits continue, those without a vote first.
+fn list_dispensable_followers(cluster: &Cluster, recorder: &Recorder) -> Result<[usize; 3]> {
+    let [voters, others] = cluster.wait_for_voters(|| recorder.get_primary().1)?;
+    let followers = [others, voters].concat();
+    Ok(std::array::from_fn(|index| followers[index]))
 }
 
 /// Holds back three followers, by a partition, a pause and a power loss, for `lag_count` commits.
 fn resume_followers(cluster: &Cluster, recorder: &Recorder, lag_count: u64) -> Result<()> {
-    let mut followers = [1, 2, 3].map(|index| cluster.nodes[index].lock());
+    let mut followers =
+        list_dispensable_followers(cluster, recorder)?.map(|index| cluster.nodes[index].lock());
     let infos_before = followers
         .iter()
         .map(|node| Info::fetch(node.address))
@@ -115,7 +125,7 @@ fn check_resumed(follower: &mut Node, before: &Info) -> Result<()> {
     follower.start()
 }
 
-/// Stops the primary and the last follower together. The primary must wait until that one returns.
+/// Stops an asynchronous primary and the last follower together. The primary must wait until that one returns.
 fn restart_primary_without_follower(cluster: &Cluster, recorder: &Recorder) -> Result<()> {
     let [mut primary, mut follower] =
         [PRIMARY, FOLLOWER_COUNT].map(|index| cluster.nodes[index].lock());
@@ -127,42 +137,39 @@ fn restart_primary_without_follower(cluster: &Cluster, recorder: &Recorder) -> R
     wait_for_recovery(recorder).map(drop)
 }
 
-/// Stops the last follower until a primary with minimal retention has dropped its next LSN.
+/// Stops a follower until the other nodes, with minimal retention, have dropped its next LSN.
 fn reseed_follower(cluster: &Cluster, recorder: &Recorder) -> Result<()> {
-    let (mut primary, mut follower) = (
-        cluster.nodes[PRIMARY].lock(),
-        cluster.nodes[FOLLOWER_COUNT].lock(),
-    );
+    let [index, ..] = list_dispensable_followers(cluster, recorder)?;
+    let mut follower = cluster.nodes[index].lock();
     follower.crash(true)?;
-    let follower_lsn = Info::fetch(primary.address)?.get_number("durable_lsn")?;
-    // A follower blocks no restart once the primary has dropped it from the set in its node file.
-    // That file then names it only once, as a voter.
-    let node_file_path = primary.disk.get_data_directory().join("node");
-    let address = follower.address.to_string();
-    let is_dropped = wait_until(RECOVERY_TIMEOUT, || {
-        Ok(fs::read(&node_file_path)
-            .is_ok_and(|bytes| String::from_utf8_lossy(&bytes).matches(&address).count() == 1))
-    })?;
-    ensure!(
-        is_dropped,
-        "{node_file_path:?} still names the stopped follower at {address}"
-    );
-    primary.shut_down()?;
-    primary.arguments.push("--log-retention=1MiB".to_owned());
-    primary.start()?;
-    primary.wait_until_serving()?;
-    let mut connection = Connection::open(primary.address, RECOVERY_TIMEOUT)?;
+    let get_primary_address = || cluster.addresses[recorder.get_primary().1];
+    let follower_lsn = Info::fetch(get_primary_address())?.get_number("durable_lsn")?;
+    // From then on, the stopped follower must block no restart of the primary.
+    thread::sleep(DROP_DURATION);
+    for other_index in (0..cluster.nodes.len()).filter(|&other| other != index) {
+        let mut node = cluster.nodes[other_index].lock();
+        node.shut_down()?;
+        (node.arguments).retain(|argument| !argument.starts_with("--log-retention="));
+        node.arguments.push("--log-retention=1MiB".to_owned());
+        node.start()?;
+        node.wait_until_serving()?;
+    }
     let is_truncated = wait_until(RECOVERY_TIMEOUT, || {
-        connection.execute_command("DB.CHECKPOINT")?;
         ensure!(
             recorder.sleep_while_running(Duration::from_secs(1)),
             "the load has stopped"
         );
-        Ok(Info::fetch(primary.address)?.get_number("first_retained_lsn")? > follower_lsn + 1)
+        let mut is_truncated = true;
+        for &address in (cluster.addresses.iter()).filter(|&&other| other != follower.address) {
+            Connection::open(address, RECOVERY_TIMEOUT)?.execute_command("DB.CHECKPOINT")?;
+            is_truncated &=
+                Info::fetch(address)?.get_number("first_retained_lsn")? > follower_lsn + 1;
+        }
+        Ok(is_truncated)
     })?;
     ensure!(
         is_truncated,
-        "the primary still retains LSN {follower_lsn} for a stopped follower"
+        "a node still retains LSN {follower_lsn} for a stopped follower"
     );
 
     follower.start()?;

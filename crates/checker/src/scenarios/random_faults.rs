@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -19,13 +19,17 @@ pub fn run_scenario(
     fault_count: u64,
     round_duration: Duration,
 ) -> Result<()> {
+    ensure!(
+        arguments.sync_followers.unwrap_or(0) == 0,
+        "these faults need --sync-followers 0, because they erase any number of followers at once"
+    );
+    arguments.sync_followers = Some(0);
     let mut counts = FaultCounts::new();
     while counts.values().sum::<u64>() < fault_count {
         let seed = arguments.load.seed;
         let mut random = SmallRng::seed_from_u64(seed);
         // The small values force re-seeds, spills of staged imports, and frequent checkpoints.
         let serve_arguments = [
-            "--sync-followers=0".to_owned(),
             format!(
                 "--test-memory-limit={}",
                 choose_item(&mut random, &["128MiB", "256MiB", "1GiB"])

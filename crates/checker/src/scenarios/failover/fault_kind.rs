@@ -2,7 +2,8 @@
 
 use FaultKind::*;
 
-/// To destroy a node is to kill it and erase its disk.
+/// To destroy a node is to kill it and erase its disk. The numbers of followers are those of five
+/// voters. With three, each pair of followers has one voter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum FaultKind {
     /// Destroys the primary.
@@ -75,13 +76,18 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
-    /// Returns whether a run with these settings injects this kind unless `--faults` is given.
-    pub fn is_default(self, is_synchronous: bool) -> bool {
+    /// Returns whether a run with `sync_follower_count` injects this kind unless `--faults` is given.
+    pub fn is_default(self, sync_follower_count: u8) -> bool {
         match self {
             QuorumOutage | SlowDisks => false,
-            RollBackAsynchronousPrimary | DeposeAsynchronousPrimary => !is_synchronous,
+            RollBackAsynchronousPrimary | DeposeAsynchronousPrimary => sync_follower_count == 0,
+            // These take away two voters, which three do not survive.
+            DestroyWithIsolatedFollower
+            | DestroyInMinority
+            | DestroyWithOldFollowerDisk
+            | DestroyWithRolledBackFollower => sync_follower_count > 1,
             IsolateFollower | Switchover | RollingRestart => true,
-            _ => is_synchronous,
+            _ => sync_follower_count > 0,
         }
     }
 

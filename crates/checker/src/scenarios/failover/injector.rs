@@ -1,4 +1,4 @@
-//! Injects one compound fault at a time into a mesh, and waits until all nodes are voters again.
+//! Injects one compound fault at a time into a mesh, and waits until the voters are complete again.
 
 use std::ops::{Range, RangeInclusive};
 use std::process::Command;
@@ -39,7 +39,7 @@ const LOAD_DURATION: Duration = Duration::from_millis(700);
 
 pub struct Event {
     pub kind: FaultKind,
-    /// From the fault until all nodes were current voters again.
+    /// From the fault until all nodes were current, and the voters complete.
     pub period: Range<Duration>,
     pub terms: RangeInclusive<u64>,
     /// Just before the fault.
@@ -84,6 +84,15 @@ impl Injector<'_> {
         let mut followers: [_; FOLLOWER_COUNT] =
             std::array::from_fn(|index| index + usize::from(index >= primary));
         followers.shuffle(&mut self.random);
+        if let [voters, others] = self
+            .cluster
+            .wait_for_voters(|| self.recorder.get_primary().1)?
+            && others.len() == 2
+        {
+            // The first and the third follower have the votes.
+            followers.sort_by_key(|follower| !voters.contains(follower));
+            followers.swap(1, 2);
+        }
         for node in &self.cluster.nodes {
             node.lock().write_note(&format!(
                 "{kind:?} at {start:.6?}, term {term}, primary {primary}, followers {followers:?}"
@@ -386,31 +395,13 @@ impl Injector<'_> {
         Ok(self.recorder.get_primary().1)
     }
 
-    /// Ends any partition, and waits until every node is a voter and is current.
+    /// Ends any partition, and waits until the voters are complete and every node is current.
     fn wait_for_voters(&self) -> Result<()> {
         self.cluster.partition_nodes(&[]);
         for node in &self.cluster.nodes {
             node.lock().wait_until_serving()?;
         }
-        let are_all_voters = wait_until(RECOVERY_TIMEOUT, || {
-            let Ok(infos) = self.fetch_infos().into_iter().collect::<Result<Vec<_>>>() else {
-                return Ok(false);
-            };
-            let primary = &infos[self.recorder.get_primary().1];
-            let voters: String = (0..infos.len())
-                .map(|index| primary.get_text(&format!("voter{index}")))
-                .collect();
-            Ok(primary.is_serving_primary()
-                && primary.get_number("voter_count")? == infos.len() as u64
-                && infos
-                    .iter()
-                    .all(|info| voters.contains(info.get_text("node_id"))))
-        })?;
-        ensure!(
-            are_all_voters,
-            "not all nodes became voters: {:?}",
-            self.fetch_infos()
-        );
+        (self.cluster).wait_for_voters(|| self.recorder.get_primary().1)?;
         wait_for_recovery(self.recorder).map(drop)
     }
 }

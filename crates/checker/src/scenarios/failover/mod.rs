@@ -1,7 +1,7 @@
 //! Rounds of failovers and switchovers, each round on a new cluster.
 //!
 //! The history check shows that no acknowledged commit was lost and that resent ids applied once.
-//! In addition, commits must resume without an operator, every node must rejoin as a voter, and the
+//! In addition, commits must resume without an operator, every node must rejoin, the voters must be complete, and the
 //! followers that were left running must answer every tracking read. Pauses are only reported,
 //! because they depend on the machine.
 
@@ -33,9 +33,6 @@ pub struct Plan {
     /// `--sync-followers`, once]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<FaultKind>,
-    /// The value of `--sync-followers`. The faults are made for 2, and a few for 0.
-    #[arg(long, default_value_t = 2)]
-    sync_followers: u8,
     /// Commits as fast as the cluster can, from before each fault until commits have resumed.
     /// `--commit-rate` applies while nodes rejoin, which keeps the history small.
     #[arg(long)]
@@ -52,10 +49,11 @@ pub fn run_scenario(mut arguments: RunArguments, plan: &Plan) -> Result<()> {
     let mut kinds = plan.faults.clone();
     if kinds.is_empty() {
         let all_kinds = FaultKind::value_variants().iter();
-        kinds.extend(all_kinds.filter(|kind| kind.is_default(plan.sync_followers > 0)));
+        kinds.extend(
+            all_kinds.filter(|kind| kind.is_default(arguments.sync_followers.unwrap_or(1))),
+        );
     }
     let mut serve_arguments = vec![
-        format!("--sync-followers={}", plan.sync_followers),
         "--memory-limit=1GiB".to_owned(),
         "--log-retention=512MiB".to_owned(),
     ];
