@@ -35,8 +35,9 @@ fn offer_vote(cluster: &mut Cluster, index: usize) {
 }
 
 /// With k = 1, only three nodes become voters without a command.
-fn add_fourth_voter(cluster: &mut Cluster, primary_index: usize, index: usize) {
+fn add_fourth_voter(cluster: &mut Cluster, index: usize) {
     cluster.run_for(SETTLING_TIME);
+    let primary_index = cluster.wait_for_primary();
     let command = AdminCommand::AddVoter(index.to_string());
     cluster.run_admin_command(primary_index, command).unwrap();
 }
@@ -77,7 +78,7 @@ fn enrollment_waits_for_the_previous_change_or_a_declared_loss() {
         cluster.start_node(SPARES[0]).unwrap();
         let node_id = cluster.get_status(SPARES[1]).node_id;
         if !is_lost {
-            add_fourth_voter(&mut cluster, PRIMARY, SPARES[1]);
+            add_fourth_voter(&mut cluster, SPARES[1]);
         }
         cluster.wait_until(|cluster| {
             let memberships = cluster.get_database(PRIMARY).get_memberships();
@@ -357,7 +358,7 @@ fn old_primary_is_a_voter_again_once_the_earlier_voter_returns_or_is_lost() {
         assert_eq!(cluster.wait_for_primary(), successor);
         let node_id = cluster.get_status(PRIMARY).node_id;
         if !is_lost {
-            add_fourth_voter(&mut cluster, spare, PRIMARY);
+            add_fourth_voter(&mut cluster, PRIMARY);
         }
         cluster.wait_until(|cluster| {
             let membership = cluster.get_status(successor).membership.unwrap();
