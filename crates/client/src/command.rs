@@ -36,10 +36,7 @@ impl Command {
     }
 
     pub(crate) fn add_value(&mut self, value: ColumnValue) -> &mut Self {
-        match value {
-            ColumnValue::Int(integer) => self.add_integer(integer),
-            ColumnValue::Bytes(bytes) => self.add(bytes),
-        }
+        value.with_text(|text| self.add(text))
     }
 
     /// Appends all arguments of `other`.

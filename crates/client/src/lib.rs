@@ -71,12 +71,13 @@ pub use info::Info;
 pub use parser::ReplyParser;
 pub use query::{Query, ReadReply, Scan};
 pub use row::{ColumnValue, Columns, FromColumn, FromRow, Row, RowRef};
-pub use schema::TableDefinition;
+pub use rust_decimal::Decimal;
+pub use schema::{TableDefinition, TableOptions, TableSchema};
 pub use snapshot::{PagedScan, RowPage, Snapshot};
 pub use transaction::{ExpectedVersion, Transaction};
 pub use value::Value;
 pub use waybill_net::{Connector, LoadError, Password};
-pub use waybill_protocol::{ColumnType, Comparison, ErrorCode, LogMode, encode_command};
+pub use waybill_protocol::{ColumnType, Comparison, ErrorCode, LogMode, Timestamp, encode_command};
 
 /// A log sequence number. It identifies a commit, and the state of the database after that commit.
 pub type Lsn = u64;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use crate::decoder::Decoder;
 use crate::value::parse_decimal;
-use crate::{Error, Result};
+use crate::{ColumnType, Decimal, Error, Result, Timestamp};
 
 /// The column names and values of a row to write. Columns that are left out are null.
 pub type Columns<'a> = [(&'a str, ColumnValue<'a>)];
@@ -14,8 +14,46 @@ pub type Columns<'a> = [(&'a str, ColumnValue<'a>)];
 pub enum ColumnValue<'a> {
     /// A value of an `INT` column.
     Int(i64),
-    /// A value of a `TEXT` or `BYTES` column.
+    /// A value of a `TEXT` or `BYTES` column, or the text of any other value.
     Bytes(&'a [u8]),
+    /// A value of a `BOOL` column.
+    Bool(bool),
+    /// A value of a `TIMESTAMP` column.
+    Timestamp(Timestamp),
+    /// A value of a `DECIMAL` column.
+    Decimal(Decimal),
+}
+
+impl ColumnValue<'_> {
+    /// Calls `consume` with the text that a request has for the value.
+    #[inline]
+    pub fn with_text<T>(self, consume: impl FnOnce(&[u8]) -> T) -> T {
+        match self {
+            Self::Int(integer) => consume(itoa::Buffer::new().format(integer).as_bytes()),
+            Self::Bytes(bytes) => consume(bytes),
+            Self::Bool(value) => consume(&ColumnType::Bool.format_integer(value.into())),
+            Self::Timestamp(timestamp) => consume(&timestamp.format()),
+            Self::Decimal(decimal) => consume(decimal.to_string().as_bytes()),
+        }
+    }
+}
+
+impl From<bool> for ColumnValue<'_> {
+    fn from(value: bool) -> Self {
+        Self::Bool(value)
+    }
+}
+
+impl From<Timestamp> for ColumnValue<'_> {
+    fn from(value: Timestamp) -> Self {
+        Self::Timestamp(value)
+    }
+}
+
+impl From<Decimal> for ColumnValue<'_> {
+    fn from(value: Decimal) -> Self {
+        Self::Decimal(value)
+    }
 }
 
 impl From<i64> for ColumnValue<'_> {
@@ -38,7 +76,7 @@ pub struct Row {
     /// Changes whenever the row is written. Pass it to
     /// [`Transaction::check_version`](crate::Transaction::check_version).
     pub version: u64,
-    /// The names and values of the columns that are not null. Integers are in decimal.
+    /// The names and values of the columns that are not null, as text.
     pub columns: Vec<(Bytes, Bytes)>,
 }
 
@@ -131,6 +169,24 @@ impl FromColumn for i64 {
 impl FromColumn for u64 {
     fn from_column(value: Option<&Bytes>) -> Option<Self> {
         parse_decimal(value?)
+    }
+}
+
+impl FromColumn for bool {
+    fn from_column(value: Option<&Bytes>) -> Option<Self> {
+        str::from_utf8(value?).ok()?.parse().ok()
+    }
+}
+
+impl FromColumn for Timestamp {
+    fn from_column(value: Option<&Bytes>) -> Option<Self> {
+        str::from_utf8(value?).ok()?.parse().ok()
+    }
+}
+
+impl FromColumn for Decimal {
+    fn from_column(value: Option<&Bytes>) -> Option<Self> {
+        Self::from_str_exact(str::from_utf8(value?).ok()?).ok()
     }
 }
 

@@ -18,9 +18,49 @@ pub struct TableDefinition {
     pub columns: Vec<(String, ColumnType)>,
 }
 
+/// The settings of a new table, other than its columns.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TableOptions<'a> {
+    /// Keys that share this many bytes are the fastest to scan together. With `None`, the prefix
+    /// ends at the first `/`.
+    pub key_prefix_length: Option<u16>,
+    /// The columns that are never null.
+    pub required_columns: &'a [&'a str],
+}
+
+/// The columns of a table at one LSN.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TableSchema {
+    /// The LSN of the last change of the columns.
+    pub version: Lsn,
+    /// The table and its columns.
+    pub definition: TableDefinition,
+    /// The columns that are never null.
+    pub required_columns: Vec<String>,
+}
+
+impl TableSchema {
+    /// Converts the reply to a `READ` whose only query is `SCHEMA table`.
+    pub(crate) fn from_reply(table: &str, reply: Value) -> Result<Self> {
+        let [_, results] = reply.into_tuple()?;
+        let [result] = results.into_tuple()?;
+        let [version, columns, required_columns] = result.into_tuple()?;
+        let required_columns = required_columns.into_array()?.into_iter();
+        Ok(Self {
+            version: version.into_u64()?,
+            definition: TableDefinition::from_columns(table.to_owned(), columns)?,
+            required_columns: (required_columns.map(Value::into_string)).collect::<Result<_>>()?,
+        })
+    }
+}
+
 impl TableDefinition {
     fn from_reply(reply: Value) -> Result<Self> {
         let [name, columns] = reply.into_tuple()?;
+        Self::from_columns(name.into_string()?, columns)
+    }
+
+    fn from_columns(name: String, columns: Value) -> Result<Self> {
         let columns = columns.into_pairs()?.map(|(name, column_type)| {
             Ok((
                 name.into_string()?,
@@ -28,7 +68,7 @@ impl TableDefinition {
             ))
         });
         Ok(Self {
-            name: name.into_string()?,
+            name,
             columns: columns.collect::<Result<_>>()?,
         })
     }
@@ -45,12 +85,32 @@ impl Client {
         columns: &[(&str, ColumnType)],
         key_prefix_length: Option<u16>,
     ) -> Result<Lsn> {
+        let options = TableOptions {
+            key_prefix_length,
+            ..TableOptions::default()
+        };
+        self.create_table_with(table, columns, options).await
+    }
+
+    /// As [`Self::create_table`], with all options.
+    pub async fn create_table_with(
+        &self,
+        table: &str,
+        columns: &[(&str, ColumnType)],
+        options: TableOptions<'_>,
+    ) -> Result<Lsn> {
         let mut command = Command::new("TABLE.CREATE");
         command.add(table);
         for (name, column_type) in columns {
             command.add(name).add(column_type.as_str());
         }
-        if let Some(length) = key_prefix_length {
+        if !options.required_columns.is_empty() {
+            (command.add("REQUIRED")).add_integer(options.required_columns.len());
+        }
+        for name in options.required_columns {
+            command.add(name);
+        }
+        if let Some(length) = options.key_prefix_length {
             command.add("KEYPREFIX").add_integer(length);
         }
         self.execute_schema_command("TABLE.GUARD", &command).await
@@ -106,6 +166,15 @@ impl Client {
         // A follower would answer too.
         self.get_router().find_primary().await?;
         self.observe_table_list(self.execute_on_primary(&Command::new("TABLE.LIST")).await?)
+    }
+
+    /// Returns the columns that `table` has on the primary.
+    pub async fn get_schema(&self, table: &str) -> Result<TableSchema> {
+        // A follower would answer too.
+        self.get_router().find_primary().await?;
+        let mut command = Command::new("READ");
+        let reply = self.execute_on_primary(command.add("SCHEMA").add(table));
+        TableSchema::from_reply(table, reply.await?)
     }
 
     pub(crate) fn observe_table_list(&self, reply: Value) -> Result<Vec<TableDefinition>> {

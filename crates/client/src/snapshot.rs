@@ -6,7 +6,7 @@ use crate::decoder::Decoder;
 use crate::router::{NodeIndex, ReadPolicy};
 use crate::{
     Client, Command, Error, FromRow, Lsn, Query, ReadReply, Result, Row, RowRef, Scan,
-    TableDefinition,
+    TableDefinition, TableSchema,
 };
 
 /// One state of the database, pinned on one node.
@@ -72,6 +72,18 @@ impl Snapshot {
             .get_router()
             .execute_on_node(self.node, &command);
         self.client.observe_table_list(reply.await?)
+    }
+
+    /// Returns the columns that `table` has in the snapshot.
+    pub async fn get_schema(&self, table: &str) -> Result<TableSchema> {
+        let mut command = Command::new("READ");
+        command
+            .add("SNAPSHOT")
+            .add(&self.id)
+            .add("SCHEMA")
+            .add(table);
+        let router = self.client.get_router();
+        TableSchema::from_reply(table, router.execute_on_node(self.node, &command).await?)
     }
 
     /// Returns all rows in the range of `scan`, in pages of at most its limit.

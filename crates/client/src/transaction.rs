@@ -1,6 +1,6 @@
 //! The builder of a commit's operations.
 
-use crate::{ColumnValue, Columns, Command, Comparison};
+use crate::{ColumnValue, Columns, Command, Comparison, Decimal};
 
 /// Operations that apply in order, see each other, and take effect together or not at all.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -99,6 +99,19 @@ impl Transaction {
     ) -> &mut Self {
         self.add_operation("INCR", table, key);
         self.operations.add(column).add_integer(delta);
+        self
+    }
+
+    /// As [`Self::increment`], for a `DECIMAL` column.
+    pub fn increment_decimal(
+        &mut self,
+        table: &str,
+        key: impl AsRef<[u8]>,
+        column: &str,
+        delta: Decimal,
+    ) -> &mut Self {
+        self.add_operation("INCR", table, key);
+        self.operations.add(column).add_value(delta.into());
         self
     }
 

@@ -60,6 +60,10 @@ fn append_logical_table(output: &mut Vec<u8>, table: &Table) {
     for (_, column) in table.iter_columns() {
         append_bytes(output, column.name.as_bytes());
         append_bytes(output, column.column_type.as_str().as_bytes());
+        if column.is_required {
+            // No name has a space.
+            append_bytes(output, b" REQUIRED");
+        }
     }
     // No name is empty.
     append_bytes(output, &[]);

@@ -31,4 +31,4 @@ pub use reply::{ProtocolVersion, ReplyWriter, UnsizedArray};
 pub use request::{FramingError, Parsed, RequestParser, encode_command, encode_request};
 pub use schema::{Column, LogMode, TableDefinition};
 pub use schema_command::{SCHEMA_VERSION_FIELD, SchemaAction, SchemaCommand};
-pub use value::{ColumnType, Value};
+pub use value::{ColumnType, Timestamp, Value, ValueError, ValueText};

@@ -2,7 +2,7 @@
 
 /// Maximum length of a key.
 pub const MAX_KEY_BYTES: usize = 4 << 10;
-/// Maximum sum of the value lengths of a row. An `INT` counts as 8 bytes.
+/// Maximum sum of the value lengths of a row. A value other than `TEXT` and `BYTES` counts as 8 bytes.
 pub const MAX_ROW_BYTES: usize = 4 << 20;
 /// Maximum encoded length of one request, and of the after-images of one commit.
 pub const MAX_REQUEST_BYTES: usize = 16 << 20;
@@ -28,3 +28,5 @@ pub const MAX_TOTAL_COLUMN_COUNT: usize = 128 << 10;
 pub const MAX_MERGED_VALUE_BYTES: usize = 8 << 10;
 /// Maximum number of tables of a database.
 pub const MAX_TABLE_COUNT: usize = 4096;
+/// Maximum number of digits after the decimal point of a `DECIMAL`.
+pub const MAX_DECIMAL_SCALE: u8 = 18;

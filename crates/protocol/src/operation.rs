@@ -33,7 +33,7 @@ pub enum RowAction<'a> {
     /// Sets columns; creates the row if it is absent.
     Merge(Assignments<'a>),
     /// Adds a delta to the named column.
-    Increment(&'a [u8], i64),
+    Increment(&'a [u8], &'a [u8]),
     /// Deletes the row.
     Delete,
     /// Deletes the rows up to, but excluding, this key.
@@ -202,7 +202,7 @@ impl<'a> Arguments<'a> {
             ActionKind::Merge => RowAction::Merge(self.take_assignments()?),
             ActionKind::PutIfAbsent => RowAction::PutIfAbsent(self.take_pairs()?),
             ActionKind::Increment => {
-                RowAction::Increment(self.take_bytes("column")?, self.take_number("delta")?)
+                RowAction::Increment(self.take_bytes("column")?, self.take_bytes("delta")?)
             }
             ActionKind::Delete => RowAction::Delete,
             ActionKind::DeleteRange => RowAction::DeleteRange(self.take_key("before")?),

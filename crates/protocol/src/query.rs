@@ -43,6 +43,13 @@ pub enum Query<'a> {
     },
     /// Finds or counts the rows that satisfy conditions.
     Find(Box<Find<'a>>),
+    /// Reads the columns of a table.
+    Schema {
+        /// The table name.
+        table: &'a [u8],
+        /// The argument of `UNLESS`: the version whose columns the client has.
+        known_version: Option<u64>,
+    },
 }
 
 /// The keys from `lower` up to, but excluding, `upper`.
@@ -129,6 +136,12 @@ impl<'a> Arguments<'a> {
             }),
             b"SCAN" => self.take_scan(),
             b"FIND" => Ok(Query::Find(Box::new(self.take_find()?))),
+            b"SCHEMA" => Ok(Query::Schema {
+                table: self.take_bytes("table")?,
+                known_version: (self.take_if_keyword("UNLESS"))
+                    .then(|| self.take_number("UNLESS"))
+                    .transpose()?,
+            }),
             b"MINLSN" | b"TIMEOUT" | b"MAXLAG" | b"SNAPSHOT" => {
                 Err(keyword.reject("the options of READ before its first query"))
             }
@@ -136,7 +149,7 @@ impl<'a> Arguments<'a> {
             b"WHERE" | b"COLUMNS" | b"CURSOR" => {
                 Err(keyword.reject("LIMIT or COUNT as the last option of a FIND"))
             }
-            _ => Err(keyword.reject("GET, SCAN or FIND")),
+            _ => Err(keyword.reject("GET, SCAN, FIND or SCHEMA")),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Table definitions and their grammar.
 
-use crate::limits::{MAX_COLUMN_COUNT, MAX_KEY_BYTES};
-use crate::{Arguments, ColumnType, Error};
+use crate::limits::{MAX_COLUMN_COUNT, MAX_DECIMAL_SCALE, MAX_KEY_BYTES};
+use crate::{Arguments, ColumnType, Error, Quoted, parse_integer};
 
 /// What the log, and so the change feed, holds for an update of a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,6 +19,8 @@ pub struct Column {
     pub name: String,
     /// The type of its values.
     pub column_type: ColumnType,
+    /// Whether it is never null.
+    pub is_required: bool,
 }
 
 /// The arguments of `TABLE.CREATE`.
@@ -57,26 +59,21 @@ impl Arguments<'_> {
         let name = self.take_name("column")?;
         let keyword = self.take_keyword("column type")?;
         let column_type = ColumnType::parse(keyword.as_bytes()).ok_or_else(|| {
-            keyword.reject(&format!("INT, TEXT or BYTES as the type of column {name}"))
+            keyword.reject(&format!(
+                "INT, TEXT, BYTES, BOOL, TIMESTAMP, or DECIMAL(0) to DECIMAL({MAX_DECIMAL_SCALE}) as the type of column {name}"
+            ))
         })?;
-        Ok(Column { name, column_type })
+        Ok(Column {
+            name,
+            column_type,
+            is_required: false,
+        })
     }
 
     pub(crate) fn take_table_definition(&mut self) -> Result<TableDefinition, Error> {
         let name = self.take_name("table")?;
         let mut columns: Vec<Column> = Vec::new();
-        let mut key_prefix_length = None;
-        while !self.is_empty() {
-            if self.take_if_keyword("KEYPREFIX") {
-                let length: u16 = self.take_number("KEYPREFIX")?;
-                if !(1..=MAX_KEY_BYTES).contains(&length.into()) {
-                    return Err(Error::invalid(format_args!(
-                        "KEYPREFIX is {length}, expected 1 to {MAX_KEY_BYTES}"
-                    )));
-                }
-                key_prefix_length = Some(length);
-                break;
-            }
+        while !self.is_empty() && !self.starts_with_table_option() {
             let column = self.take_column()?;
             if columns.iter().any(|other| other.name == column.name) {
                 return Err(Error::invalid(format_args!(
@@ -91,10 +88,53 @@ impl Arguments<'_> {
             }
             columns.push(column);
         }
+        let mut key_prefix_length = self.take_key_prefix_length()?;
+        if self.take_if_keyword("REQUIRED") {
+            self.take_required_columns(&mut columns)?;
+        }
+        if key_prefix_length.is_none() {
+            key_prefix_length = self.take_key_prefix_length()?;
+        }
         Ok(TableDefinition {
             name,
             columns,
             key_prefix_length,
         })
+    }
+
+    /// `REQUIRED` can also be the name of a column, which a type follows.
+    fn starts_with_table_option(&self) -> bool {
+        let mut rest = self.clone();
+        rest.take_if_keyword("KEYPREFIX")
+            || rest.take_if_keyword("REQUIRED")
+                && rest.next().and_then(parse_integer::<u32>).is_some()
+    }
+
+    fn take_key_prefix_length(&mut self) -> Result<Option<u16>, Error> {
+        if !self.take_if_keyword("KEYPREFIX") {
+            return Ok(None);
+        }
+        let length: u16 = self.take_number("KEYPREFIX")?;
+        if !(1..=MAX_KEY_BYTES).contains(&length.into()) {
+            return Err(Error::invalid(format_args!(
+                "KEYPREFIX is {length}, expected 1 to {MAX_KEY_BYTES}"
+            )));
+        }
+        Ok(Some(length))
+    }
+
+    fn take_required_columns(&mut self, columns: &mut [Column]) -> Result<(), Error> {
+        for _ in 0..self.take_number::<u32>("the count of REQUIRED columns")? {
+            let name = self.take_bytes("REQUIRED column")?;
+            let column = (columns.iter_mut()).find(|column| column.name.as_bytes() == name);
+            let column = column.filter(|column| !column.is_required).ok_or_else(|| {
+                let name = Quoted(name);
+                Error::invalid(format_args!(
+                    "REQUIRED names {name}, which is no column or is repeated"
+                ))
+            })?;
+            column.is_required = true;
+        }
+        Ok(())
     }
 }

@@ -14,6 +14,7 @@ pub enum Plan<'a> {
     Get(GetPlan<'a>),
     Scan(ScanPlan<'a>),
     Find(Box<FindPlan<'a>>),
+    Schema { table: &'a Table, is_known: bool },
 }
 
 impl<'a> Plan<'a> {
@@ -37,6 +38,14 @@ impl<'a> Plan<'a> {
                 is_reverse,
             }),
             Query::Find(find) => Self::Find(Box::new(FindPlan::bind_query(catalog, &find)?)),
+            Query::Schema {
+                table,
+                known_version,
+            } => {
+                let table = catalog.find_table(table)?;
+                let is_known = known_version == Some(table.get_columns_version());
+                Self::Schema { table, is_known }
+            }
         })
     }
 
@@ -47,6 +56,7 @@ impl<'a> Plan<'a> {
             Self::Get(get) => get.table,
             Self::Scan(scan) => scan.table,
             Self::Find(find) => find.get_table(),
+            Self::Schema { table, .. } => table,
         }
     }
 }

@@ -6,7 +6,7 @@ use waybill_protocol::ReplyWriter;
 const COMMANDS: &[(&str, &str)] = &[
     (
         "table.create",
-        "table column type ... [KEYPREFIX n]: creates a table",
+        "table column type ... [REQUIRED n column ...] [KEYPREFIX n]: creates a table",
     ),
     (
         "table.addcolumn",

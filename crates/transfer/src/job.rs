@@ -26,6 +26,8 @@ pub struct KeyOptions {
 #[derive(Clone, Debug)]
 pub struct Job {
     pub table: TableDefinition,
+    /// Only an import knows them.
+    pub required_columns: Vec<String>,
     pub file: PathBuf,
     /// The name of the field that holds each part of the key. Never empty.
     pub key_names: Vec<String>,
@@ -42,6 +44,7 @@ impl Job {
             is_key_named: fields.is_some(),
             key_separator: separator.to_owned(),
             table,
+            required_columns: Vec::new(),
             file: file.to_owned(),
         }
     }

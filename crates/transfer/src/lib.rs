@@ -11,6 +11,7 @@ mod import;
 mod job;
 mod notation;
 mod overload;
+mod typed_cells;
 
 use std::path::Path;
 

@@ -1,6 +1,7 @@
 """The typed client of the Waybill database. Start with `Client` and `Table`."""
 
 from waybill.client import Client
+from waybill.columns import Scale, Value
 from waybill.errors import (
     ColumnTypeError,
     ConflictError,
@@ -30,7 +31,7 @@ from waybill.find import Count, CountPage, Find, Page
 from waybill.imports import Import
 from waybill.query import Get, Query, ReadReply, Scan
 from waybill.snapshot import Snapshot
-from waybill.table import Key, Row, Table, Value
+from waybill.table import Key, Row, Table
 from waybill.transaction import Comparison, Transaction
 
 __all__ = [
@@ -65,6 +66,7 @@ __all__ = [
     "Query",
     "ReadReply",
     "Row",
+    "Scale",
     "Scan",
     "ServerError",
     "Snapshot",

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from datetime import datetime, timedelta, timezone
 from typing import Any
 
+from waybill.columns import Value
 from waybill.connection import encode_command
 from waybill.errors import WaybillError
 from waybill.router import ReadPolicy
@@ -21,6 +22,11 @@ MAX_WAIT_PER_REQUEST_S = 0.25
 UNIX_EPOCH = datetime.fromtimestamp(0, timezone.utc)
 
 
+def _check_table(name: str, table: Table[Any]) -> None:
+    if table.name != name:
+        raise ValueError(f"the change is in table {name}, not in {table.name}")
+
+
 @dataclass(slots=True)
 class _WholeRow:
     """`columns` holds all that are not null, as stored."""
@@ -32,8 +38,7 @@ class _WholeRow:
 
     def decode_row(self, table: Table[T]) -> Row[T]:
         """Returns the row with the types of `table`."""
-        if table.name != self.table:
-            raise ValueError(f"the change is in table {self.table}, not in {table.name}")
+        _check_table(self.table, table)
         return table.decode_row((self.key, self.version, self.columns))
 
 
@@ -57,6 +62,11 @@ class Merge:
     key: bytes
     version: int
     columns: Mapping[bytes, bytes | None]
+
+    def decode_columns(self, table: Table[Any]) -> dict[str, Value | None]:
+        """Returns the columns that are fields of `table`, with their types."""
+        _check_table(self.table, table)
+        return table.decode_columns(self.columns)
 
 
 @dataclass(slots=True)
@@ -86,7 +96,7 @@ class Expire:
 
 @dataclass(slots=True)
 class CreateTable:
-    """Creates a table. `columns` maps each name to `INT`, `TEXT` or `BYTES`."""
+    """Creates a table. `columns` maps each name to its type, such as `DECIMAL(2)`."""
 
     table: str
     columns: Mapping[str, str]

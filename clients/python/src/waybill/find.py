@@ -6,8 +6,9 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import KW_ONLY, dataclass, replace
 from typing import Any, Generic
 
+from waybill.columns import Value, encode_integer, encode_operand
 from waybill.query import Query
-from waybill.table import Key, Row, T, Table, Value, encode_integer, encode_key, encode_operand
+from waybill.table import Key, Row, T, Table, encode_key
 from waybill.transaction import Condition
 
 _MAX_LIMIT = 2**63

@@ -8,11 +8,12 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
+from waybill.columns import Value, encode_integer
 from waybill.connection import encode_command
 from waybill.errors import ServerError, WaybillError
 from waybill.exchange import Exchange
 from waybill.session import Session
-from waybill.table import Key, T, Table, Value, encode_integer, encode_key
+from waybill.table import Key, T, Table, encode_key
 from waybill.transaction import Transaction
 
 PART_SIZE_BYTES = 256 * 1024

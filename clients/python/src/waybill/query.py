@@ -7,7 +7,8 @@ from collections.abc import Sequence
 from dataclasses import KW_ONLY, dataclass, replace
 from typing import Any, Generic, TypeVar
 
-from waybill.table import Key, Row, T, Table, encode_integer, encode_key
+from waybill.columns import encode_integer
+from waybill.table import Key, Row, T, Table, encode_key
 
 R = TypeVar("R")
 

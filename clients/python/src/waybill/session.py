@@ -10,13 +10,14 @@ from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
 
+from waybill.columns import encode_integer
 from waybill.commits import Commit, Committer
 from waybill.connection import encode_command
 from waybill.errors import ServerError, WaybillError
 from waybill.process_local import ProcessLocal
 from waybill.router import ReadPolicy, Router
 from waybill.schema import SchemaCache
-from waybill.table import Key, encode_integer
+from waybill.table import Key
 from waybill.topology import Node
 
 FOLLOWER_DELAY_S = 0.05

@@ -7,13 +7,14 @@ from contextlib import suppress
 from dataclasses import replace
 from typing import Any
 
+from waybill.columns import encode_integer
 from waybill.connection import encode_command
 from waybill.errors import ServerError, WaybillError
 from waybill.find import Count, Find, iter_pages
 from waybill.query import Query, ReadReply, Scan, encode_queries
 from waybill.router import ReadPolicy
 from waybill.session import Session
-from waybill.table import Row, T, encode_integer
+from waybill.table import Row, T
 
 
 class Snapshot:

@@ -2,66 +2,25 @@
 
 import dataclasses
 import inspect
-import operator
-import types
 import typing
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
+from waybill.columns import Column, Value, encode_bytes, encode_integer
 from waybill.errors import ColumnTypeError
 
 T = TypeVar("T")
 
 Key = str | bytes
 """A key or a commit id. Text is encoded as UTF-8."""
-Value = int | str | bytes
 
 
 def encode_key(key: Key) -> bytes:
     try:
-        return key.encode() if isinstance(key, str) else _encode_bytes(key)
+        return key.encode() if isinstance(key, str) else encode_bytes(key)
     except TypeError:
         raise TypeError(f"a key or commit id is str or bytes, got {key!r:.60}") from None
-
-
-def encode_integer(value: int) -> bytes:
-    # Formatting alone would truncate a float.
-    return b"%d" % operator.index(value)
-
-
-def _encode_bytes(value: bytes) -> bytes:
-    # `bytes(value)` alone would turn an integer into zeros. A NumPy number has no dimensions.
-    if (view := memoryview(value)).ndim == 0:
-        raise TypeError
-    return bytes(view)
-
-
-_COLUMN_TYPES: dict[type, tuple[bytes, Callable[[Any], bytes], Callable[[bytes], Value]]] = {
-    int: (b"INT", encode_integer, int),
-    str: (b"TEXT", str.encode, bytes.decode),
-    bytes: (b"BYTES", _encode_bytes, bytes),
-}
-
-
-def encode_operand(value: Value) -> bytes:
-    """Encodes a value by its own type, for a column that the server checks it against."""
-    for value_type in type(value).__mro__:
-        if value_type in _COLUMN_TYPES:
-            return _COLUMN_TYPES[value_type][1](value)
-    raise TypeError(f"expected a value of a column type, got {value!r:.60}")
-
-
-class _Column:
-    def __init__(self, name: str, annotation: Any) -> None:
-        is_union = typing.get_origin(annotation) in (typing.Union, types.UnionType)
-        members = typing.get_args(annotation) if is_union else (annotation,)
-        value_types = [member for member in members if member is not types.NoneType]
-        if len(value_types) != 1 or value_types[0] not in _COLUMN_TYPES:
-            raise TypeError(f"field {name} is {annotation}; expected int, str or bytes [| None]")
-        self.encoded_name = name.encode()
-        self.is_optional = types.NoneType in members
-        self.keyword, self.encode, self.decode = _COLUMN_TYPES[value_types[0]]
 
 
 def _build_positional_constructor(row_type: type[T], names: list[str]) -> Callable[..., T]:
@@ -90,24 +49,33 @@ class Row(Generic[T]):
 class Table(Generic[T]):
     """A table whose columns are the fields of the dataclass `row_type`.
 
-    A field is `int`, `str` or `bytes`, with `| None` if the column may be null. Reads ignore
-    columns that the dataclass lacks, and `put` sets them to null unless it follows
+    A field is `int`, `str`, `bytes`, `bool`, `datetime` or `Annotated[Decimal, Scale(n)]`, with
+    `| None` if the column may be null. The server refuses a null in any of `required_columns`.
+    Reads ignore columns that the dataclass lacks, and `put` sets them to null unless it follows
     `check_version` with the version that was read.
 
     Keys that share their first `key_prefix_length` bytes are the fastest to scan together. By
     default the prefix ends at the first `/`.
     """
 
-    def __init__(self, name: str, row_type: type[T], *, key_prefix_length: int | None = None):
-        annotations = typing.get_type_hints(row_type)
+    def __init__(
+        self,
+        name: str,
+        row_type: type[T],
+        *,
+        key_prefix_length: int | None = None,
+        required_columns: Iterable[str] = (),
+    ):
+        annotations = typing.get_type_hints(row_type, include_extras=True)
         fields = dataclasses.fields(typing.cast(Any, row_type))
         self.name = name
         self.encoded_name = name.encode()
         self._row_type = row_type
         self._key_prefix_length = key_prefix_length
         self._columns = {
-            field.name: _Column(field.name, annotations[field.name]) for field in fields
+            field.name: Column(field.name, annotations[field.name]) for field in fields
         }
+        self._required_names = [self._get_column(name).encoded_name for name in required_columns]
         # Tuples, because the loops over them take most of the time of an import or a scan.
         columns = self._columns.items()
         self._encoders = [
@@ -127,14 +95,16 @@ class Table(Generic[T]):
         """Returns the arguments of `TABLE.CREATE`."""
         arguments = [self.encoded_name]
         for column in self._columns.values():
-            arguments += (column.encoded_name, column.keyword)
+            arguments += column.encode_definition()
+        if self._required_names:
+            arguments += (b"REQUIRED", b"%d" % len(self._required_names), *self._required_names)
         if self._key_prefix_length is not None:
             arguments += (b"KEYPREFIX", encode_integer(self._key_prefix_length))
         return arguments
 
     def encode_column_definition(self, name: str) -> list[bytes]:
         """Returns the arguments of `TABLE.ADDCOLUMN`."""
-        return [self.encoded_name, name.encode(), self._get_column(name).keyword]
+        return [self.encoded_name, *self._get_column(name).encode_definition()]
 
     def encode_value(self, name: str, value: Value) -> bytes:
         try:
@@ -184,11 +154,26 @@ class Table(Generic[T]):
                 raise ColumnTypeError(f"cannot convert {location}: {error}") from None
         return Row(key, version, self._create_value(*values))
 
+    def decode_columns(self, columns: Mapping[bytes, bytes | None]) -> dict[str, Value | None]:
+        """Converts those of `columns` that are fields. `None` is null."""
+        values: dict[str, Value | None] = {}
+        for name, column in self._columns.items():
+            if column.encoded_name in columns:
+                text = columns[column.encoded_name]
+                try:
+                    values[name] = None if text is None else column.decode(text)
+                except ValueError as error:
+                    location = f"column {name} in table {self.name}"
+                    raise ColumnTypeError(f"cannot convert {location}: {error}") from None
+        return values
+
     def _reject_value(self, name: str, value: object) -> TypeError:
         expected = self._columns[name].keyword.decode()
+        if expected == "TIMESTAMP":
+            expected += ", which needs a datetime with a time zone"
         return TypeError(f"column {name} is {expected}, got {value!r:.60}")
 
-    def _get_column(self, name: str) -> _Column:
+    def _get_column(self, name: str) -> Column:
         if column := self._columns.get(name):
             return column
         raise ValueError(f"{self._row_type.__name__} has no field {name!r}")

@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 from collections.abc import Mapping
+from decimal import Decimal
 from typing import Any, Literal
 
-from waybill.table import Key, T, Table, Value, encode_integer, encode_key
+from waybill.columns import Value, encode_integer, encode_number
+from waybill.table import Key, T, Table, encode_key
 
 Comparison = Literal["EQ", "NE", "LT", "LE", "GT", "GE"]
 """A comparison by the column's type. A null column or an absent row satisfies only `NE`."""
@@ -51,9 +53,11 @@ class Transaction:
         """As `update`, but creates an absent row."""
         return self._add_operation(b"MERGE", table, key, _encode_assignments(table, columns))
 
-    def increment(self, table: Table[Any], key: Key, column: str, delta: int = 1) -> Transaction:
-        """Adds `delta` to an `INT` column. An absent row or a null column counts as 0."""
-        return self._add_operation(b"INCR", table, key, [column.encode(), encode_integer(delta)])
+    def increment(
+        self, table: Table[Any], key: Key, column: str, delta: int | Decimal = 1
+    ) -> Transaction:
+        """Adds `delta` to an `INT` or `DECIMAL` column. An absent row or a null counts as 0."""
+        return self._add_operation(b"INCR", table, key, [column.encode(), encode_number(delta)])
 
     def delete(self, table: Table[Any], key: Key) -> Transaction:
         """Deletes a row if it exists."""

@@ -1,6 +1,6 @@
 //! The catalog in a checkpoint, as Protocol Buffers messages. A tag is never reused.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use prost::Message;
 
@@ -100,7 +100,7 @@ impl TryFrom<StoredTable> for Table {
             created_lsn: stored.created_lsn,
             log_mode_lsn: stored.log_mode_lsn,
             columns: columns.collect::<Result<_, _>>()?,
-            column_ids: OnceLock::new(),
+            cache: Default::default(),
         })
     }
 }
@@ -177,7 +177,8 @@ mod tests {
     fn create_catalog() -> Catalog {
         let create_column = |name: &str| Column {
             name: name.into(),
-            column_type: ColumnType::Text,
+            column_type: ColumnType::Decimal { scale: 2 },
+            is_required: name == "a",
         };
         let create_table = |id, name: &str| {
             let definition = TableDefinition {

@@ -40,8 +40,16 @@ pub struct Table {
     pub(super) log_mode_lsn: Lsn,
     /// By id.
     pub(super) columns: Vec<TableColumn>,
-    /// Built on first use, which only a wide table has.
-    pub(super) column_ids: OnceLock<HashMap<Box<[u8]>, ColumnId>>,
+    pub(super) cache: ColumnCache,
+}
+
+/// What is derived from the columns, on first use after a change.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct ColumnCache {
+    /// Only a wide table uses it.
+    ids_by_name: OnceLock<HashMap<Box<[u8]>, ColumnId>>,
+    required_ids: OnceLock<Box<[ColumnId]>>,
+    version: OnceLock<Lsn>,
 }
 
 impl Table {
@@ -61,7 +69,7 @@ impl Table {
             created_lsn: lsn,
             log_mode_lsn: lsn,
             columns: Vec::new(),
-            column_ids: OnceLock::new(),
+            cache: ColumnCache::default(),
         };
         for column in &definition.columns {
             table.add_column(column, lsn);
@@ -74,7 +82,7 @@ impl Table {
             column: column.clone(),
             added_lsn: lsn,
         });
-        self.column_ids.take();
+        self.cache = ColumnCache::default();
     }
 
     /// Returns the id and definition of the column called `name`. The search starts at `start_id`,
@@ -98,8 +106,8 @@ impl Table {
         if self.columns.len() <= LINEAR_SEARCH_COLUMN_COUNT {
             return names.find_map(|(other, id)| (other == name).then_some(id));
         }
-        let column_ids =
-            (self.column_ids).get_or_init(|| names.map(|(name, id)| (name.into(), id)).collect());
+        let column_ids = (self.cache.ids_by_name)
+            .get_or_init(|| names.map(|(name, id)| (name.into(), id)).collect());
         column_ids.get(name).copied()
     }
 
@@ -112,6 +120,23 @@ impl Table {
     /// Returns the columns in definition order.
     pub fn iter_columns(&self) -> impl Iterator<Item = (ColumnId, &Column)> + Clone {
         (0..self.columns.len()).filter_map(|id| Some((id, self.get_column(id)?)))
+    }
+
+    /// Returns the ids of the columns that are never null, in ascending order.
+    #[inline]
+    pub(crate) fn get_required_ids(&self) -> &[ColumnId] {
+        self.cache.required_ids.get_or_init(|| {
+            let columns = self.iter_columns().filter(|(_, column)| column.is_required);
+            columns.map(|(id, _)| id).collect()
+        })
+    }
+
+    /// Returns the LSN of the last change of the columns, or else that of the table's creation.
+    pub fn get_columns_version(&self) -> Lsn {
+        *self.cache.version.get_or_init(|| {
+            let lsns = self.columns.iter().map(|entry| entry.added_lsn);
+            lsns.fold(self.created_lsn, Lsn::max)
+        })
     }
 
     /// Returns the non-null columns of a stored `row` of this table.

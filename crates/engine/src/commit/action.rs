@@ -6,7 +6,7 @@ use super::Span;
 use super::batch::RowDemand;
 use super::columns::{encode_patch, encode_row};
 use crate::catalog::Table;
-use crate::format::row::append_column;
+use crate::format::row::{Value, append_column};
 
 /// A [`RowAction`] with columns resolved. `Update` and `Merge` hold a patch, and the other spans of
 /// columns a row.
@@ -85,13 +85,15 @@ pub(super) fn bind_action(
         }
         RowAction::Increment(name, delta) => {
             let (column_index, column) = table.find_column(name, 0)?;
-            if column.column_type != ColumnType::Int {
+            let (ColumnType::Int | ColumnType::Decimal { .. }) = column.column_type else {
                 return Err(Error::invalid(format_args!(
-                    "INCR needs an INT column, but column {} has type {}",
-                    column.name,
-                    column.column_type.as_str()
+                    "INCR needs an INT column or a DECIMAL one, but column {} has type {}",
+                    column.name, column.column_type
                 )));
-            }
+            };
+            let Value::Integer(delta) = column.parse_value(delta)? else {
+                unreachable!("both types are stored as integers");
+            };
             BoundAction::Increment {
                 column_index,
                 delta,

@@ -2,9 +2,9 @@
 
 use smallvec::SmallVec;
 use waybill_protocol::limits::{MAX_COLUMN_COUNT, MAX_MERGED_VALUE_BYTES, MAX_ROW_BYTES};
-use waybill_protocol::{Arguments, Assignments, Error};
+use waybill_protocol::{Arguments, Assignments, Column, Error};
 
-use crate::catalog::Table;
+use crate::catalog::{ColumnId, Table};
 use crate::format::patch::{Assignment, append_assignment};
 use crate::format::row::{Value, append_column, decode_row};
 
@@ -31,9 +31,34 @@ fn bind_row(
     measure_value: impl Fn(Value<'_>) -> usize,
     output: &mut Vec<u8>,
 ) -> Result<(), Error> {
+    let start = output.len();
     bind_columns(table, pairs, [], measure_value, |(index, value)| {
         append_column(output, index, value.expect("no column is null"))
-    })
+    })?;
+    check_required_columns(table, decode_row(&output[start..]).map(|column| column.0))
+}
+
+/// Checks that `ids`, which ascend, include each required column of `table`.
+#[inline]
+pub fn check_required_columns(
+    table: &Table,
+    mut ids: impl Iterator<Item = ColumnId>,
+) -> Result<(), Error> {
+    let mut required_ids = table.get_required_ids().iter();
+    match required_ids.find(|&&required_id| !ids.any(|id| id == required_id)) {
+        None => Ok(()),
+        Some(&id) => Err(reject_null(
+            table.get_column(id).expect("the column is required"),
+        )),
+    }
+}
+
+#[cold]
+fn reject_null(column: &Column) -> Error {
+    Error::invalid(format_args!(
+        "column {} is required, and would be null",
+        column.name
+    ))
 }
 
 /// Appends the patch that consists of `assignments` to `output`.
@@ -72,7 +97,11 @@ fn bind_columns<'a>(
         columns.push((index, Some(value)));
     }
     for name in null_columns {
-        columns.push((table.find_column(name, 0)?.0, None));
+        let (index, column) = table.find_column(name, 0)?;
+        if column.is_required {
+            return Err(reject_null(column));
+        }
+        columns.push((index, None));
     }
     if !columns.is_sorted_by(|left, right| left.0 < right.0) {
         columns.sort_unstable_by_key(|column| column.0);

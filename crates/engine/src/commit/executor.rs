@@ -8,11 +8,11 @@ use waybill_wal::Lsn;
 use super::Span;
 use super::action::BoundAction;
 use super::batch::{CommitBatch, RowDemand, RowSlot, Transaction};
-use super::columns::check_row_size;
+use super::columns::{check_required_columns, check_row_size};
 use super::rebind::reject_dropped_table;
 use super::recent_writes::RecentWrites;
 use super::speculation::{Reuse, RowEffect};
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, ColumnId, Table};
 use crate::format::operand::encode_update;
 use crate::format::patch::{Assignment, decode_patch, patch_row};
 use crate::format::reader::get_row_version;
@@ -105,7 +105,7 @@ impl Executor {
                 return Err(reject_dropped_table(index));
             };
             skip_count = self
-                .execute_action(context, slots, operation.row_index, operation.action)
+                .execute_action(context, table, slots, operation.row_index, operation.action)
                 .map_err(|error| {
                     error.at_row(
                         index,
@@ -257,6 +257,7 @@ impl Executor {
     fn execute_action(
         &mut self,
         context: &ExecutionContext<'_>,
+        table: &Table,
         slots: &[RowSlot],
         row_index: usize,
         action: BoundAction,
@@ -271,7 +272,7 @@ impl Executor {
             },
             BoundAction::Update(patch) => match self.load_row(context, slot, row_index)? {
                 Some((_, base)) => {
-                    self.update_row(row_index, base, decode_patch(patch.get_bytes(arena)))?
+                    self.update_row(table, row_index, base, decode_patch(patch.get_bytes(arena)))?
                 }
                 None => return conflict("the row is absent"),
             },
@@ -282,7 +283,7 @@ impl Executor {
             }
             BoundAction::Merge(patch) => {
                 let (_, base) = self.load_row(context, slot, row_index)?.unwrap_or_default();
-                self.update_row(row_index, base, decode_patch(patch.get_bytes(arena)))?;
+                self.update_row(table, row_index, base, decode_patch(patch.get_bytes(arena)))?;
             }
             BoundAction::Increment {
                 column_index,
@@ -296,12 +297,14 @@ impl Executor {
                     Some(Value::Integer(current)) => current,
                     _ => 0,
                 };
-                let sum = current.checked_add(delta).ok_or_else(|| {
-                    Error::invalid(format_args!(
-                        "INCR overflows: {current} + {delta} is not a 64-bit integer"
-                    ))
-                })?;
-                self.update_row(row_index, base, [(column_index, Some(Value::Integer(sum)))])?;
+                let sum = (current.checked_add(delta))
+                    .ok_or_else(|| reject_overflow(table, column_index, [current, delta]))?;
+                self.update_row(
+                    table,
+                    row_index,
+                    base,
+                    [(column_index, Some(Value::Integer(sum)))],
+                )?;
             }
             BoundAction::Delete => self.rows[row_index] = RowState::Written(None),
             BoundAction::DeleteRange { before } => {
@@ -320,8 +323,7 @@ impl Executor {
                 }
             }
             BoundAction::CheckColumnCount(expected) => {
-                let table = context.catalog.get_table(slot.table);
-                let count = table.map_or(0, |table| table.iter_columns().count());
+                let count = table.iter_columns().count();
                 if count != expected as usize {
                     return conflict(&format!("the table has {count} columns"));
                 }
@@ -384,12 +386,17 @@ impl Executor {
     #[inline]
     fn update_row<'a>(
         &mut self,
+        table: &Table,
         row_index: usize,
         base: Span,
         patch: impl IntoIterator<Item = Assignment<'a>>,
     ) -> Result<(), Error> {
         self.merged_row.clear();
         patch_row(base.get_bytes(&self.values), patch, &mut self.merged_row);
+        // A row that exists has its required columns, and no patch makes one null.
+        if base.get_range().is_empty() {
+            check_required_columns(table, decode_row(&self.merged_row).map(|column| column.0))?;
+        }
         check_row_size(&self.merged_row, base.get_bytes(&self.values))?;
         self.add_work(self.merged_row.len())?;
         let row = Span::append(&mut self.values, &self.merged_row);
@@ -523,4 +530,20 @@ impl Executor {
                 .push((index, Span::new(start, self.records.len())));
         }
     }
+}
+
+#[cold]
+fn reject_overflow(table: &Table, column_id: ColumnId, terms: [i64; 2]) -> Error {
+    // A commit that names a dropped column fails before the sequencer executes it.
+    let Some(column) = table.get_column(column_id) else {
+        return Error::invalid("no such column");
+    };
+    let [current, delta] = terms.map(|term| column.column_type.format_integer(term));
+    Error::invalid(format_args!(
+        "INCR overflows: {} + {} is outside the range of column {}, which has type {}",
+        current.escape_ascii(),
+        delta.escape_ascii(),
+        column.name,
+        column.column_type
+    ))
 }

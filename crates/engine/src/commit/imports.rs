@@ -8,11 +8,12 @@ use waybill_protocol::{Arguments, Error, ErrorCode, LogMode, Operation, RowActio
 use waybill_store::{EntryValue, TableId};
 use waybill_wal::{BatchBuilder, Lsn};
 
-use super::columns::{encode_imported_row, encode_patch};
+use super::columns::{check_required_columns, encode_imported_row, encode_patch};
 use super::completion::OutcomeSender;
 use super::{Completion, Outcome, SequencerInput};
 use crate::catalog::{Catalog, Table};
 use crate::format::operand::Operand;
+use crate::format::patch::decode_patch;
 use crate::format::payload::{ChainSummary, MAX_IMPORT_CHUNK_BYTES, Payload};
 use crate::format::record::Record;
 use crate::pipeline::LOG_OFFSET_TOLERANCE_BYTES;
@@ -130,7 +131,15 @@ fn encode_imported_value<'a>(
                 )));
             }
             Operand::SetColumns { patch: &[] }.encode(buffer);
+            let start = buffer.len();
             encode_patch(table, assignments, buffer)?;
+            let ids = decode_patch(&buffer[start..]).map(|assignment| assignment.0);
+            check_required_columns(table, ids).map_err(|error| {
+                Error::invalid(format_args!(
+                    "{} in a new row; an import does not read the row, so it must set that column",
+                    error.message
+                ))
+            })?;
             EntryValue::Merge(buffer)
         }
         RowAction::Delete => EntryValue::Delete,

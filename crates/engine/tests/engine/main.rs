@@ -19,3 +19,4 @@ mod recovery;
 mod schema_versions;
 mod scrub;
 mod threads;
+mod types;

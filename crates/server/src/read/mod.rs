@@ -10,6 +10,7 @@ mod group;
 mod memory;
 mod query;
 mod rows;
+mod schema;
 
 use std::vec;
 
@@ -25,6 +26,7 @@ use self::blocking::ReadLimit;
 pub use self::deferred::DeferredRead;
 use self::group::{Group, StartedRead};
 pub use self::rows::write_columns;
+pub use self::schema::{write_column_definition, write_column_types};
 use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
 use crate::counters;
 

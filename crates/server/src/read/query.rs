@@ -10,6 +10,7 @@ use waybill_store::{CachedRows, IoMode, Row, run_alone};
 
 use super::Interruption;
 use super::rows::write_row;
+use super::schema::write_schema;
 
 /// The lookup of a short scan encodes its rows into a buffer. A longer scan writes straight into the
 /// reply, in the second phase.
@@ -78,7 +79,7 @@ pub async fn look_up_query<'a>(
             }
             Ok(Lookup::EncodedRows(rows))
         }
-        Plan::Scan(_) | Plan::Find(_) => Ok(Lookup::Skipped),
+        Plan::Scan(_) | Plan::Find(_) | Plan::Schema { .. } => Ok(Lookup::Skipped),
     }
 }
 
@@ -141,6 +142,11 @@ impl<'a, 'w, F: FnMut(usize) -> Result<(), Interruption>> ReplySink<'a, 'w, F> {
             (_, Lookup::EncodedRows(rows)) => self.writer.write_encoded(&rows),
             (Plan::Scan(scan), _) => run_alone(self.write_scan(scan))?,
             (Plan::Find(find), _) => self.write_page(find)?,
+            (Plan::Schema { is_known: true, .. }, _) => self.writer.write_null(),
+            (Plan::Schema { table, .. }, _) => {
+                write_schema(self.writer, table);
+                (self.guard.check_length)(self.writer.get_offset())?;
+            }
         }
         Ok(())
     }

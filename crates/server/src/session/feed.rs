@@ -5,13 +5,13 @@ use std::io;
 use tokio::time::{Instant, timeout_at};
 use waybill_engine::{Change, FeedSink, Table, decode_patch};
 use waybill_protocol::{
-    Column, Error, FeedCursor, FeedRequest, ProtocolVersion, ReplyWriter, UnsizedArray,
+    Error, FeedCursor, FeedRequest, ProtocolVersion, ReplyWriter, UnsizedArray,
 };
 
 use super::{Failure, Session};
 use crate::budget::SMALL_BUFFER_BYTES;
 use crate::io_threads::spawn_blocking;
-use crate::read::write_columns;
+use crate::read::{write_column_definition, write_column_types, write_columns};
 
 /// A page ends once its encoding has reached this length.
 const MAX_PAGE_BYTES: usize = 1 << 20;
@@ -212,10 +212,7 @@ impl FeedSink for Page {
             }
             Change::CreateTable(table) => {
                 let mut writer = self.begin_change("create_table", &table.name, 2);
-                writer.begin_map(table.columns.len());
-                for column in &table.columns {
-                    write_column_definition(&mut writer, column);
-                }
+                write_column_types(&mut writer, table.columns.iter());
                 match table.key_prefix_length {
                     Some(length) => writer.write_integer(length.into()),
                     None => writer.write_null(),
@@ -246,9 +243,4 @@ impl FeedSink for Page {
     fn is_full(&self) -> bool {
         self.remaining_change_count == 0 || self.output.len() >= self.max_length
     }
-}
-
-pub(super) fn write_column_definition(writer: &mut ReplyWriter<'_>, column: &Column) {
-    writer.write_bytes(column.name.as_bytes());
-    writer.write_bytes(column.column_type.as_str().as_bytes());
 }

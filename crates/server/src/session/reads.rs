@@ -9,13 +9,12 @@ use tokio::time::timeout;
 use waybill_engine::{Database, View, compute_cancellable_digest, convert_storage_error};
 use waybill_protocol::{Arguments, Error, ErrorCode, OwnedArguments, ReadOptions, ReplyWriter};
 
-use super::feed::write_column_definition;
 use super::waits::run_with_check;
 use super::{Failure, Session};
 use crate::budget::SMALL_BUFFER_BYTES;
 use crate::counters;
 use crate::io_threads::run_cancellable;
-use crate::read::{DeferredRead, FirstAttempts, MAX_INLINE_REPLY_BYTES};
+use crate::read::{DeferredRead, FirstAttempts, MAX_INLINE_REPLY_BYTES, write_column_types};
 use crate::slow_log::describe_request;
 use crate::table_sizes::list_table_sizes;
 use crate::transport::Transport;
@@ -234,10 +233,7 @@ impl Session<'_> {
         for table in tables {
             writer.begin_array(2);
             writer.write_bytes(table.name.as_bytes());
-            writer.begin_map(table.iter_columns().count());
-            for (_, column) in table.iter_columns() {
-                write_column_definition(&mut writer, column);
-            }
+            write_column_types(&mut writer, table.iter_columns().map(|(_, column)| column));
             reservation.reserve_reply(writer.get_offset())?;
         }
         self.get_writer().write_encoded(&output);

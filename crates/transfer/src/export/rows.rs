@@ -10,9 +10,10 @@ use waybill_client::{ColumnType, RowPage, RowRef};
 use crate::ambiguity::{is_header, may_enclose_rows};
 use crate::job::Job;
 use crate::notation::{
-    escape_cell, format_bytes, format_key, format_text, is_same_name, needs_quotes, parse_integer,
-    parse_key, quote_excerpt, write_json_string, write_quoted,
+    escape_cell, format_bytes, format_key, format_text, is_same_name, needs_quotes, parse_key,
+    quote_excerpt, write_json_string, write_quoted,
 };
+use crate::typed_cells::parse_typed_cell;
 use crate::{Format, VERSION_FIELD};
 
 /// A JSON parser that uses doubles, as JavaScript's does, rounds integers above this magnitude.
@@ -34,6 +35,10 @@ pub struct CsvOptions {
 enum Value<'a> {
     Null,
     Digits(Cow<'a, [u8]>),
+    /// A `BOOL`.
+    Keyword(&'a [u8]),
+    /// A `DECIMAL` or a `TIMESTAMP`. It needs no escapes, and is a string in JSON.
+    Formatted(&'a [u8]),
     Text(Cow<'a, str>),
 }
 
@@ -42,6 +47,7 @@ impl Value<'_> {
         match self {
             Self::Null => &[],
             Self::Digits(digits) => digits,
+            Self::Keyword(text) | Self::Formatted(text) => text,
             Self::Text(text) => text.as_bytes(),
         }
     }
@@ -150,8 +156,8 @@ impl RowFormatter {
             }
             let cell = match value {
                 Value::Null => continue,
-                Value::Digits(digits) => {
-                    output.extend_from_slice(digits);
+                Value::Digits(_) | Value::Keyword(_) | Value::Formatted(_) => {
+                    output.extend_from_slice(value.as_bytes());
                     continue;
                 }
                 Value::Text(text) if self.options.verbatim => Cow::Borrowed(&**text),
@@ -173,7 +179,8 @@ impl RowFormatter {
                 Value::Digits(digits) if is_safe_integer(digits) => {
                     output.extend_from_slice(digits)
                 }
-                Value::Digits(digits) => write_quoted(output, digits),
+                Value::Digits(_) | Value::Formatted(_) => write_quoted(output, value.as_bytes()),
+                Value::Keyword(keyword) => output.extend_from_slice(keyword),
                 Value::Text(text) => write_json_string(output, text),
             }
         }
@@ -190,6 +197,10 @@ impl RowFormatter {
             let value = match (bytes, column_type) {
                 (None, _) => Value::Null,
                 (Some(bytes), ColumnType::Int) => Value::Digits(bytes.into()),
+                (Some(bytes), ColumnType::Bool) => Value::Keyword(bytes),
+                (Some(bytes), ColumnType::Timestamp | ColumnType::Decimal { .. }) => {
+                    Value::Formatted(bytes)
+                }
                 (Some(bytes), ColumnType::Text) => Value::Text(str::from_utf8(bytes)?.into()),
                 (Some(bytes), ColumnType::Bytes) => Value::Text(format_bytes(bytes).into()),
             };
@@ -252,9 +263,8 @@ fn is_same_value(key_part: &Value, column_type: ColumnType, bytes: Option<&[u8]>
         return false;
     };
     match column_type {
-        ColumnType::Int => {
-            parse_integer(part).is_ok_and(|integer| parse_digits(bytes) == Some(integer))
-        }
         ColumnType::Text | ColumnType::Bytes => parse_key(part).is_ok_and(|part| *part == *bytes),
+        _ => parse_typed_cell(column_type, part)
+            .is_ok_and(|integer| *column_type.format_integer(integer) == *bytes),
     }
 }

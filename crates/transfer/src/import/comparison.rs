@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use smallvec::{SmallVec, smallvec};
-use waybill_client::{Client, ColumnValue, Columns, ErrorCode, Lsn, Query, Row};
+use waybill_client::{Client, Columns, ErrorCode, Lsn, Query, Row};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::encoder::RowVec;
@@ -73,13 +73,8 @@ pub fn hash_row(key: &[u8], columns: &Columns, null_columns: &[&str]) -> u64 {
 }
 
 pub fn hash_columns(columns: &Columns) -> u64 {
-    let hashes = columns.iter().map(|&(name, value)| match value {
-        ColumnValue::Int(integer) => hash_column(
-            name.as_bytes(),
-            itoa::Buffer::new().format(integer).as_bytes(),
-        ),
-        ColumnValue::Bytes(bytes) => hash_column(name.as_bytes(), bytes),
-    });
+    let hashes = (columns.iter())
+        .map(|&(name, value)| value.with_text(|text| hash_column(name.as_bytes(), text)));
     hashes.fold(0, u64::wrapping_add)
 }
 

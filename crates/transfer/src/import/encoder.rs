@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Context, Result, bail, ensure};
 use smallvec::{SmallVec, smallvec};
 use waybill_client::{ColumnType, ColumnValue, Transaction};
+use waybill_protocol::ValueText;
 use waybill_protocol::limits::{MAX_KEY_BYTES, MAX_MERGED_VALUE_BYTES, MAX_ROW_BYTES};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -17,6 +18,7 @@ use super::fields::{Field, FieldMatcher};
 use super::options::IfExists;
 use crate::job::Job;
 use crate::notation::{is_invisible, parse_bytes, parse_integer, parse_key, quote_excerpt};
+use crate::typed_cells::parse_typed_cell;
 
 /// The client's part size. It never splits a batch.
 const BATCH_BYTES: usize = 256 << 10;
@@ -65,6 +67,8 @@ pub struct RowEncoder<'a> {
 
 enum Value<'a> {
     Int(i64),
+    /// The text that a read returns for a value of another type that is stored as an integer.
+    Formatted(ValueText),
     Bytes(Cow<'a, [u8]>),
 }
 
@@ -110,8 +114,15 @@ impl<'a> RowEncoder<'a> {
                 result.with_context(|| describe_location(line, fields, index))?;
             }
         }
+        for name in &self.job.required_columns {
+            ensure!(
+                row.columns.iter().any(|column| column.0 == name),
+                "line {line}: column {name} is required, so each row must have a value for it"
+            );
+        }
         let columns = row.columns.iter().map(|(name, value)| match value {
             Value::Int(integer) => (*name, ColumnValue::Int(*integer)),
+            Value::Formatted(text) => (*name, ColumnValue::Bytes(text)),
             Value::Bytes(bytes) => (*name, ColumnValue::Bytes(bytes)),
         });
         let columns: RowVec<_> = columns.collect();
@@ -154,6 +165,12 @@ impl<'a> RowEncoder<'a> {
             output.row_hashes.push((hash_key(), hash_columns(&columns)));
         }
         Ok(())
+    }
+
+    /// Returns whether `field` is a `BOOL` column.
+    pub fn is_bool(&self, field: &Field) -> bool {
+        (field.column_index)
+            .is_some_and(|index| self.job.table.columns[index].1 == ColumnType::Bool)
     }
 
     fn add_value<'row>(
@@ -223,9 +240,12 @@ impl<'a> RowEncoder<'a> {
             }
             (ColumnType::Int, _) => Value::Int(parse_integer(text)?),
             (ColumnType::Bytes, None) => Value::Bytes(parse_bytes(text)?.into()),
+            (ColumnType::Bool | ColumnType::Timestamp | ColumnType::Decimal { .. }, _) => {
+                Value::Formatted(column_type.format_integer(parse_typed_cell(*column_type, text)?))
+            }
         };
         let value_bytes = match &value {
-            Value::Int(_) => size_of::<i64>(),
+            Value::Int(_) | Value::Formatted(_) => size_of::<i64>(),
             Value::Bytes(bytes) => bytes.len(),
         };
         ensure!(

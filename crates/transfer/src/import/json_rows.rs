@@ -122,6 +122,7 @@ fn encode_line(
                 members[index].1
             ),
             Ok(text) => Ok(text.as_deref()),
+            Err(_) if encoder.is_bool(&fields[index]) => Ok(Some(members[index].1.get())),
             Err(error) => bail!("{error}"),
         },
     )

@@ -79,7 +79,10 @@ pub async fn import_files(
 ) -> Result<ImportReport> {
     let first = (&*options.table, &*options.file);
     let tables = client.list_tables().await?;
-    let jobs = plan_jobs(&tables, first, &options.other_pairs, &options.keys)?;
+    let mut jobs = plan_jobs(&tables, first, &options.other_pairs, &options.keys)?;
+    for job in &mut jobs {
+        job.required_columns = client.get_schema(&job.table.name).await?.required_columns;
+    }
     let describe_file = |job: &Job| format!("{NOT_IMPORTED}: cannot read {}", job.file.display());
     let open_source = |job: &Job| Source::open(&job.file).with_context(|| describe_file(job));
     let sources = jobs.iter().map(open_source).collect::<Result<Vec<_>>>()?;

@@ -4,6 +4,7 @@ mod lost_connections;
 mod outputs;
 mod receipts;
 mod round_trips;
+mod types;
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};

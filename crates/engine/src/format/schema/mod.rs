@@ -5,6 +5,7 @@
 mod postcard_layout;
 
 use prost::{Message, Oneof};
+use waybill_protocol::limits::MAX_DECIMAL_SCALE;
 use waybill_protocol::{Column, ColumnType, LogMode, TableDefinition};
 use waybill_store::TableId;
 use waybill_wal::Lsn;
@@ -68,17 +69,27 @@ pub struct StoredColumn {
     name: String,
     #[prost(uint32, tag = "2")]
     pub column_type: u32,
+    #[prost(uint32, tag = "3")]
+    scale: u32,
+    #[prost(bool, tag = "4")]
+    is_required: bool,
 }
 
 impl From<&Column> for StoredColumn {
     fn from(column: &Column) -> Self {
+        let (column_type, scale) = match column.column_type {
+            ColumnType::Int => (1, 0),
+            ColumnType::Text => (2, 0),
+            ColumnType::Bytes => (3, 0),
+            ColumnType::Bool => (4, 0),
+            ColumnType::Timestamp => (5, 0),
+            ColumnType::Decimal { scale } => (6, scale.into()),
+        };
         Self {
             name: column.name.clone(),
-            column_type: match column.column_type {
-                ColumnType::Int => 1,
-                ColumnType::Text => 2,
-                ColumnType::Bytes => 3,
-            },
+            column_type,
+            scale,
+            is_required: column.is_required,
         }
     }
 }
@@ -91,6 +102,11 @@ impl TryFrom<StoredColumn> for Column {
             1 => ColumnType::Int,
             2 => ColumnType::Text,
             3 => ColumnType::Bytes,
+            4 => ColumnType::Bool,
+            5 => ColumnType::Timestamp,
+            6 if let Ok(scale @ ..=MAX_DECIMAL_SCALE) = stored.scale.try_into() => {
+                ColumnType::Decimal { scale }
+            }
             _ => {
                 return Err(FormatError::invalid(format_args!(
                     "unknown type in {stored:?}"
@@ -100,6 +116,7 @@ impl TryFrom<StoredColumn> for Column {
         Ok(Self {
             name: stored.name,
             column_type,
+            is_required: stored.is_required,
         })
     }
 }

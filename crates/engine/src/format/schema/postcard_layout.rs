@@ -46,6 +46,7 @@ impl From<PostcardColumn> for Column {
         Self {
             name: stored.name,
             column_type: stored.column_type,
+            is_required: false,
         }
     }
 }
