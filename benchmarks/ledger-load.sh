@@ -11,6 +11,7 @@
 #   BASE_PORT       default 7400
 #   TMPDIR          holds the data, which is removed afterwards
 #   FOLLOWER_TMPDIR holds the followers' data instead, such as /dev/shm
+#   LOSE_PRIMARY_AFTER  seconds into the measurement at which to kill the primary and delete its directory
 #   NODE_MEMORY     a cgroup limit for each node, page cache included, such as 1300M; needs root
 #   CGROUP_PARENT   holds those cgroups (default: this process's memory cgroup of version 1)
 set -euo pipefail
@@ -55,12 +56,25 @@ for ((index = 0; index <= follower_count; index++)); do
     timeout 30 bash -c "until grep -qE 'serving as|caught up' '$directory/$index.log'; do sleep 0.05; done"
 done
 
+# Passes on the generator's messages, of which one announces the measurement.
+watch_generator() {
+    while read -r line; do
+        echo "$line" >&2
+        if [[ -n ${LOSE_PRIMARY_AFTER:-} && $line == measuring* ]]; then
+            sleep "$LOSE_PRIMARY_AFTER"
+            kill -KILL "${pids[0]}" && rm -rf "$directory/0" && echo 'lost the primary'
+        fi
+    done
+}
+
 status=0
 WAYBILL_ADDRESS=127.0.0.1:$base_port NODE_PIDS=${pids[*]} NODE_ADDRESSES=${addresses[*]} \
-    taskset -c "${cpu_lists[follower_count + 1]:-$all_cpus}" "${generator[@]}" "$@" || status=$?
+    taskset -c "${cpu_lists[follower_count + 1]:-$all_cpus}" "${generator[@]}" "$@" \
+    2> >(watch_generator) || status=$?
 
 for index in "${!pids[@]}"; do
     process=/proc/${pids[index]}
+    [[ -d $process ]] || continue
     printf 'node %d: %s; peak memory %s; wrote %s\n' "$index" \
         "$(cat "$process"/task/*/stat | awk -v hertz="$(getconf CLK_TCK)" '
             { sub(/\(/, "", $2); sub(/\).*/, "", $2); seconds[$2] += ($14 + $15) / hertz }
