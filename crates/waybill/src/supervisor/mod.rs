@@ -89,6 +89,7 @@ impl Cluster {
                 listen_address: format!("127.0.0.1:{port}"),
                 arguments,
                 inherits_settings: settings.inherits_settings,
+                seed_address: Arc::default(),
             }
         };
         let get_follower_directory =
@@ -111,9 +112,10 @@ impl Cluster {
             && base_port != 0
             && let Some(index) = (1..=follower_count).find(is_promoted)
         {
-            (primary_command.arguments)
-                .push(format!("--follow=127.0.0.1:{}", base_port + index).into());
+            let address = format!("127.0.0.1:{}", base_port + index);
+            primary_command.seed_address = Arc::new(address.into());
         }
+        let seed_address = primary_command.seed_address.clone();
         let mut cluster = Self {
             nodes: vec![SupervisedNode::start(primary_command).await?],
             has_halted_follower: false,
@@ -135,6 +137,9 @@ impl Cluster {
                     return Err(error);
                 }
             }
+        }
+        if cluster.nodes.len() >= MIN_SYNCHRONOUS_NODE_COUNT {
+            seed_address.get_or_init(|| cluster.nodes[1].address.clone());
         }
         Ok(cluster)
     }

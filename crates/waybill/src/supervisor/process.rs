@@ -5,13 +5,16 @@ use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::path::PathBuf;
 use std::process::{ExitStatus, Stdio};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use rustix::process::{Pid, Signal, getpid, getppid, kill_process};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
+use waybill_replication::read_database_id;
 use waybill_server::ServeOptions;
+use waybill_vfs::{OsFileSystem, SharedFileSystem};
 
 use crate::exit_status::CORRUPTION;
 use crate::{commands, settings};
@@ -47,6 +50,9 @@ pub struct NodeCommand {
     pub listen_address: String,
     pub arguments: Vec<OsString>,
     pub inherits_settings: bool,
+    /// The node to follow if the directory holds no database. Set for the first node of a cluster
+    /// that can elect its successor, once the others listen.
+    pub seed_address: Arc<OnceLock<String>>,
 }
 
 impl NodeCommand {
@@ -59,6 +65,14 @@ impl NodeCommand {
         (leading.into_iter().map(OsString::from))
             .chain([self.data_directory.clone().into()])
             .chain(self.arguments.clone())
+            .chain(self.find_seed_argument())
+    }
+
+    fn find_seed_argument(&self) -> Option<OsString> {
+        let address = self.seed_address.get()?;
+        let file_system: SharedFileSystem = Arc::new(OsFileSystem);
+        (read_database_id(&file_system, &self.data_directory).is_err())
+            .then(|| format!("--follow={address}").into())
     }
 
     fn inherits_variable(&self, name: &str) -> bool {

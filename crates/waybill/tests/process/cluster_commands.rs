@@ -86,6 +86,25 @@ fn cluster_is_synchronous_from_three_nodes_on_and_status_says_so() {
     }
 }
 
+#[tokio::test]
+async fn cluster_replaces_a_primary_that_loses_its_directory() {
+    let directory = tempdir().unwrap();
+    let cluster = TestCluster::start(directory.path(), 2);
+    cluster.create_table("t").await;
+    let node_id = Connection::connect(&cluster.addresses[0]).get_info("node_id");
+    send_signal(cluster.pids[0], Signal::STOP);
+    std::fs::remove_dir_all(directory.path().join("primary")).unwrap();
+    send_signal(cluster.pids[0], Signal::KILL);
+    wait_until("the first node is a new voter", || {
+        let members = cluster.run_client_command("member list").stdout;
+        members.matches("connected").count() == 2 && !members.contains(&node_id)
+    });
+    let mut connection = Connection::connect(&cluster.addresses[0]);
+    wait_until("the first node has the table", || {
+        connection.execute("READ GET t a").contains("[null]")
+    });
+}
+
 #[test]
 fn cluster_keeps_its_promoted_primary_when_it_restarts_on_other_ports() {
     let directory = tempdir().unwrap();
