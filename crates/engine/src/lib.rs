@@ -38,6 +38,7 @@ mod rewind;
 mod row_validator;
 mod runtime;
 mod stage;
+mod term;
 mod write_load;
 
 pub use catalog::{Catalog, Table};
@@ -53,7 +54,7 @@ pub use format::inspect::{get_commit_time, get_commit_uptime_ms, get_epoch_id, g
 pub use format::patch::decode_patch;
 pub use format::row::{Value, decode_row};
 pub use leadership::EpochStart;
-pub use membership::{LoggedMembership, Membership, NodeId, Peer, ProcessId};
+pub use membership::{LoggedMembership, Membership, NodeId, Peer, ProcessId, Voter, VoterSet};
 pub use memory_plan::MemoryPlan;
 pub use options::DatabaseOptions;
 pub use recovery::{LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, create_database};
@@ -62,6 +63,9 @@ pub use rewind::rewind_database;
 pub use runtime::scheduling::ThreadClass;
 pub use runtime::workers::Workers;
 pub use stage::{Stage, StepResult};
+pub use term::{
+    GENERATION_DISTANCE, TERM_LSN_GAP, get_election_lsn, is_same_generation, list_jumps,
+};
 
 use waybill_protocol::{Error, ErrorCode};
 use waybill_vfs::StorageError;

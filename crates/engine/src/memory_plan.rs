@@ -93,7 +93,11 @@ impl MemoryPlan {
 
     /// Returns the limit on frames that are appended but not yet applied.
     pub(crate) fn get_pipeline_bytes(self) -> u64 {
-        (self.limit_bytes / 32).min(32 * MIB)
+        const MAX_BYTES: u64 = 32 * MIB;
+        // The uncommitted frames of a term must leave room for a sequencer step in half of its gap.
+        const _: () =
+            assert!(MAX_BYTES / (waybill_wal::FRAME_HEADER_BYTES as u64) < crate::TERM_LSN_GAP / 8);
+        (self.limit_bytes / 32).min(MAX_BYTES)
     }
 
     /// Returns the memtable memory at which a replay step ends.

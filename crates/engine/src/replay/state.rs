@@ -47,6 +47,8 @@ pub struct ReplayState {
     pub commit_lsn: Lsn,
     pub catalog: Arc<Catalog>,
     pub epochs: Vec<Epoch>,
+    legacy_membership: Option<(Lsn, crate::membership::LegacyMembership)>,
+    #[serde(skip)]
     pub membership: Option<LoggedMembership>,
     pub commit_ids: CommitIdExpiry,
     /// Stored apart, because format version 1 lacks it.
@@ -73,6 +75,7 @@ impl CheckpointMetadata {
             catalog: Arc::default(),
             epochs: Vec::new(),
             membership: None,
+            legacy_membership: None,
             commit_ids: CommitIdExpiry::default(),
             commit_times: CommitTimes::default(),
         };
@@ -91,7 +94,7 @@ impl CheckpointMetadata {
             &self.state.catalog.patched_tables,
         );
         match &self.state.membership {
-            Some(logged) => postcard::to_stdvec(&(parts, &logged.membership.process_ids)),
+            Some(logged) => postcard::to_stdvec(&(parts, logged.lsn, logged.membership.encode())),
             None => postcard::to_stdvec(&parts),
         }
         .expect("checkpoint metadata is serializable")
@@ -110,8 +113,13 @@ impl CheckpointMetadata {
                 rest,
             ) = postcard::take_from_bytes(rest)?;
         }
-        if let Some(logged) = &mut metadata.state.membership {
-            logged.membership.decode_process_ids(rest)?;
+        if let Some((lsn, legacy)) = metadata.state.legacy_membership.take() {
+            let membership = legacy.convert(rest)?;
+            metadata.state.membership = Some(LoggedMembership { lsn, membership });
+        } else if !rest.is_empty() {
+            let (lsn, bytes) = postcard::from_bytes(rest)?;
+            metadata.state.membership = LoggedMembership::decode(lsn, bytes)
+                .map_err(|_| postcard::Error::DeserializeBadEncoding)?;
         }
         Ok(metadata)
     }
