@@ -1,30 +1,29 @@
 //! How a node judges its followers, and what a primary concludes about itself from them.
 //!
 //! Invariants:
-//! - A primary sends frames or checkpoints only after its start-up check, so an outdated disk
-//!   spreads nothing.
-//! - A primary remembers a follower durably before it sends that follower anything. If the primary
-//!   is asynchronous, so does one of its earlier followers.
+//! - A primary sends frames or checkpoints only after its election, so an outdated disk spreads nothing.
+//! - An asynchronous primary sends them only to a member that an earlier member has stored.
 
-use std::fmt::Display;
 use std::sync::Arc;
 
 use waybill_engine::Database;
 use waybill_vfs::StorageError;
 use waybill_wal::{DatabaseId, LogPosition};
 
-use crate::failover::{Event, QuorumTracker, format_loss_advice, get_log_rank};
-use crate::node_file::NodeRecord;
+use crate::failover::{Event, QuorumTracker};
+use crate::log_view::get_accepted_loss_term;
 use crate::node_state::Phase;
 use crate::protocol::{
     CloseReason, CopyRequest, Decision, Hello, History, Purpose, UpstreamHistory, decide_handshake,
 };
-use crate::{NodeState, Peer, Role, Unavailable};
+use crate::{NodeState, Peer, Role};
 
 /// Bounds the depth of a cascade.
 const MAX_ANCESTOR_COUNT: usize = 32;
 /// Bounds what a peer can add to the node file and to `INFO`.
 const MAX_ADDRESS_BYTES: usize = 512;
+/// Keeps a membership within one frame.
+const MAX_ZONE_BYTES: usize = 64;
 
 /// The log that an accepted follower is served from, and the role in which the node accepted it.
 pub(crate) struct Source {
@@ -39,6 +38,15 @@ pub(crate) struct Source {
     stream_generation: u64,
 }
 
+impl Source {
+    pub fn get_role(&self) -> Role {
+        match self.tracker {
+            Some(_) => Role::Primary,
+            None => Role::Follower,
+        }
+    }
+}
+
 /// The outcome of [`NodeState::admit_follower`].
 pub(crate) enum Admission {
     /// Stream from `source` after `resume_after`, or seed the follower if that is `None`.
@@ -47,7 +55,7 @@ pub(crate) enum Admission {
         resume_after: Option<LogPosition>,
     },
     /// The follower may be accepted in a moment; the value says what is missing.
-    Postponed(String),
+    Postponed(CloseReason),
     Rejected(CloseReason),
 }
 
@@ -81,24 +89,12 @@ fn needs_seed_for_disk_space(database: &Database, hello: &Hello) -> bool {
     pin.position.lsn > history.position.lsn && file_bytes + 2 * log_bytes < remaining_bytes
 }
 
-/// Returns for whom `follower` waits, unless an earlier follower has stored a set that names it.
-/// A synchronous primary needs no set while a member can vote, as its old disk must be elected.
-fn describe_announcement_wait(
-    needs_votes: bool,
-    record: &NodeRecord,
-    follower: &Peer,
-) -> Option<String> {
-    let needs_set = !needs_votes || record.is_standalone;
-    (needs_set && record.followers.unannounced_ids.contains(&follower.node_id)).then(|| {
-        let members = record.followers.list_announced();
-        let addresses: Vec<&str> = members.map(|peer| &*peer.address).collect();
-        format!(
-            "the primary accepts a new follower once one of {} has recorded it, so that an old \
-             disk of the primary cannot overlook it{}",
-            addresses.join(", "),
-            format_loss_advice(record.followers.list_announced())
-        )
-    })
+fn postpone(reason: impl Into<String>) -> Admission {
+    Admission::Postponed(CloseReason::Transient(reason.into()))
+}
+
+fn reject(reason: impl Into<String>) -> Admission {
+    Admission::Rejected(CloseReason::Transient(reason.into()))
 }
 
 impl NodeState {
@@ -107,98 +103,41 @@ impl NodeState {
         if let Purpose::Copy(request) = hello.purpose {
             return self.admit_copy(request);
         }
-        let record = self.get_record();
         let follower = &hello.follower;
-        let reject = |reason: &str| Ok(Admission::Rejected(CloseReason::Transient(reason.into())));
-        if let Err(reason) =
-            (hello.descendants.iter().chain([follower])).try_for_each(check_address)
+        if let Err(reason) = check_address(follower) {
+            return Ok(reject(reason));
+        }
+        if hello
+            .zone
+            .as_ref()
+            .is_some_and(|zone| zone.len() > MAX_ZONE_BYTES)
         {
-            return reject(&reason);
+            return Ok(reject(format!("the zone exceeds {MAX_ZONE_BYTES} bytes")));
         }
-        for peer in (hello.descendants.iter().chain([follower]))
-            .filter(|peer| record.followers.contains(peer.node_id))
-        {
-            self.record_announcement(peer);
-        }
-        if self.has_lost_promotion(&record, hello) {
-            self.record_announcement(follower);
-            self.post_event(Event::LostPromotion(hello.followers.clone()));
-        }
-        let is_clone = follower.node_id == record.node_id && hello.process.id != self.process.id;
-        let (lineage, is_fetch) = (self.get_lineage(), hello.purpose == Purpose::Fetch);
-        let postpone = |reason: &str| Ok(Admission::Postponed(reason.to_owned()));
-        let has_no_frames =
-            (hello.history.as_ref()).is_none_or(|history| history.position.lsn == 0);
-        let (role, source) = {
-            let shared = self.shared.lock();
-            match (shared.role, &shared.phase, &shared.halt) {
-                (Role::Primary, Phase::Recovering, _) => {
-                    return postpone("the upstream is recovering");
-                }
-                (Role::Follower, ..) if shared.is_campaigning => {
-                    return postpone("the upstream is a candidate");
-                }
-                (Role::Primary, ..) | (Role::Follower, Phase::Serving, None) => {}
-                (Role::Follower, Phase::Serving | Phase::CatchingUp { .. }, _) if is_fetch => {}
-                // An empty node learns only from the log who the primary is, which may need its vote.
-                (Role::Follower, Phase::CatchingUp { .. }, None)
-                    if has_no_frames && shared.is_synchronous() => {}
-                (Role::Follower, ..) => {
-                    return reject("the upstream is a follower that is not up to date");
-                }
-            }
-            let (Some(database), Some(database_id)) =
-                (shared.database.clone(), record.get_database_id())
-            else {
-                return postpone("the upstream is recovering");
-            };
-            let source = Source {
-                database,
-                database_id,
-                term: shared
-                    .tracker
-                    .as_ref()
-                    .map_or(record.term, |tracker| tracker.term),
-                tracker: shared.tracker.clone(),
-                stream_generation: shared.stream_generation,
-                is_fetch,
-                is_copy: false,
-            };
-            (shared.role, source)
+        self.record_caller(follower);
+        let source = match self.find_source(hello) {
+            Ok(source) => source,
+            Err(admission) => return Ok(*admission),
         };
-        let is_ancestor = lineage.iter().any(|peer| peer.node_id == follower.node_id);
-        // An ancestor without a database is on a disk from before its first seed.
-        if !is_fetch && (is_clone || (is_ancestor && hello.history.is_none())) {
-            return Ok(Admission::Rejected(CloseReason::DuplicateNodeId));
+        if let Some(admission) = self.check_lineage(hello) {
+            return Ok(admission);
         }
-        if !is_fetch && is_ancestor {
-            return reject("following this upstream would create a cycle");
-        }
-        if lineage.len() > MAX_ANCESTOR_COUNT {
-            return reject("the cascade of relays is too deep");
-        }
-
         let history = hello.history.as_ref();
-        let resume_after = match self.compare_histories(role, &source, history)? {
+        let resume_after = match self.compare_histories(&source, history)? {
             Decision::Resume(_) if needs_seed_for_disk_space(&source.database, hello) => None,
             Decision::Resume(_) => history.map(|history| history.position),
             Decision::Seed => None,
-            Decision::Postpone => return postpone("the upstream is behind this follower"),
+            Decision::Postpone => return Ok(postpone("the upstream is behind this follower")),
             Decision::Reject {
-                reason: CloseReason::Diverged { epochs },
+                reason: CloseReason::Diverged { epochs, .. },
                 ..
-            } if epochs
-                .iter()
-                .any(|epoch| Some(epoch.id) == hello.adopted_epoch_id) =>
-            {
-                None
-            }
+            } if (epochs.iter()).any(|epoch| Some(epoch.id) == hello.adopted_epoch_id) => None,
             // A snapshot of this running primary's disk can hold frames that it has yet to sync.
             Decision::Reject {
                 reason: CloseReason::Ahead { follower_lsn, .. },
                 ..
             } if follower_lsn <= source.database.get_appended_position().lsn => {
-                return postpone("the upstream is behind this follower");
+                return Ok(postpone("the upstream is behind this follower"));
             }
             Decision::Reject {
                 reason,
@@ -206,53 +145,32 @@ impl NodeState {
             } => {
                 if let CloseReason::StaleTerm { follower_term, .. } = reason {
                     self.post_event(Event::Term(follower.clone(), follower_term));
-                } else if let (CloseReason::Ahead { follower_lsn, .. }, None) =
-                    (&reason, &source.tracker)
-                    && self.may_step_down_to_fetch()
-                {
-                    self.post_event(Event::FollowerAhead(follower.clone(), *follower_lsn));
-                    return reject(
-                        "the upstream is a primary that must first fetch frames that it lacks",
-                    );
-                } else if is_upstream_outdated && role == Role::Primary {
-                    if self.try_defer_refusal(follower, &reason) {
-                        return postpone("the upstream is a copy that is behind this follower");
-                    }
+                } else if is_upstream_outdated {
                     self.refuse_service(source.term, follower, &reason);
                 }
                 return Ok(Admission::Rejected(reason));
             }
         };
-        let wait = self.update_startup_check(|check| {
-            // The sender of a probe still receives frames on another connection.
-            if hello.purpose != Purpose::Probe {
-                check.record_report(follower, hello.process, &hello.followers);
-            }
-            check.describe_wait()
-        });
-        if let Some(wait) = wait {
-            return postpone(&format!("the upstream is {wait}"));
-        }
         {
-            let shared = self.shared.lock();
-            if shared.stream_generation != source.stream_generation {
-                return postpone("the upstream is changing its role or its log");
+            let shared = self.get_shared();
+            if shared.get_stream_generation() != source.stream_generation {
+                return Ok(postpone("the upstream is changing its role or its log"));
             }
-            if let (Some(halt), Role::Primary) = (&shared.halt, role) {
-                return reject(&format!("the upstream is halted: {halt}"));
+            if let (Some(halt), Some(_)) = (shared.get_halt(), &source.tracker) {
+                return Ok(reject(format!("the upstream is halted: {halt}")));
             }
         }
-        if role == Role::Primary && hello.purpose != Purpose::Probe {
-            self.update_record(|record| {
-                if record.role == Role::Primary {
-                    record.add_follower(follower);
-                }
-            })?;
-            if let Some(wait) =
-                describe_announcement_wait(self.needs_votes(), &self.get_record(), follower)
-            {
-                return postpone(&wait);
+        if let Some(tracker) = source
+            .tracker
+            .as_ref()
+            .filter(|_| hello.purpose != Purpose::Probe)
+            && let Err(members) =
+                tracker.admit_follower(follower, resume_after.map_or(0, |position| position.lsn))
+        {
+            if tracker.needs_review() {
+                self.event_signal.notify_one();
             }
+            return Ok(Admission::Postponed(CloseReason::Unannounced(members)));
         }
         Ok(Admission::Accepted {
             source,
@@ -260,16 +178,60 @@ impl NodeState {
         })
     }
 
-    /// Returns whether `hello` shows that this follower has led a term of which its log has no frame.
-    fn has_lost_promotion(&self, record: &NodeRecord, hello: &Hello) -> bool {
-        let (Some(history), Some(database)) = (&hello.history, self.get_database()) else {
-            return false;
+    /// Returns the log to serve the sender of `hello` from, if the state of this node allows that.
+    fn find_source(&self, hello: &Hello) -> Result<Source, Box<Admission>> {
+        let (record, shared) = (self.get_record(), self.get_shared());
+        let is_fetch = hello.purpose == Purpose::Fetch;
+        let has_no_frames =
+            (hello.history.as_ref()).is_none_or(|history| history.position.lsn == 0);
+        match (shared.get_phase(), shared.get_halt()) {
+            _ if shared.get_tracker().is_some() => {}
+            _ if shared.is_candidate() => {
+                return Err(postpone("the upstream is a candidate").into());
+            }
+            (Phase::Serving | Phase::CatchingUp { .. }, _) if is_fetch => {}
+            _ if shared.is_resuming() => {
+                let wait = shared.get_wait(&self.options).map(|wait| wait.message);
+                return Err(
+                    postpone(format!("the upstream is {}", wait.unwrap_or_default())).into(),
+                );
+            }
+            (Phase::Serving, None) => {}
+            // An empty node learns only from the log who the primary is, which may need its vote.
+            (Phase::CatchingUp { .. }, None) if has_no_frames && shared.is_synchronous() => {}
+            _ => return Err(reject("the upstream is a follower that is not up to date").into()),
+        }
+        let (Some(database), Some(database_id)) = (shared.get_database(), record.get_database_id())
+        else {
+            return Err(postpone("the upstream is recovering").into());
         };
-        let term = hello.followers.term;
-        record.role == Role::Follower
-            && hello.followers.primary_id == Some(record.node_id)
-            && history.epoch.is_some_and(|epoch| epoch.term == term)
-            && term > get_log_rank(&database).term
+        let tracker = shared.get_tracker().cloned();
+        Ok(Source {
+            database: database.clone(),
+            database_id,
+            term: tracker.as_ref().map_or(record.term, |tracker| tracker.term),
+            tracker,
+            stream_generation: shared.get_stream_generation(),
+            is_fetch,
+            is_copy: false,
+        })
+    }
+
+    /// Returns a rejection if the sender of `hello` is this node, or its frames come from that node.
+    fn check_lineage(&self, hello: &Hello) -> Option<Admission> {
+        let (lineage, node_id) = (self.get_lineage(), hello.follower.node_id);
+        let is_clone = node_id == self.get_record().node_id && hello.process_id != self.process_id;
+        let is_ancestor = lineage.iter().any(|peer| peer.node_id == node_id);
+        if lineage.len() > MAX_ANCESTOR_COUNT {
+            Some(reject("the cascade of relays is too deep"))
+        } else if hello.purpose == Purpose::Fetch || !is_ancestor {
+            None
+        } else if is_clone || hello.history.is_none() {
+            // An ancestor without a database is on a disk from before its first seed.
+            Some(Admission::Rejected(CloseReason::DuplicateNodeId))
+        } else {
+            Some(reject("following this upstream would create a cycle"))
+        }
     }
 
     /// Accepts a backup or a repair in any state in which the node has a log. A repair verifies what
@@ -277,13 +239,14 @@ impl NodeState {
     fn admit_copy(&self, request: CopyRequest) -> Result<Admission, StorageError> {
         let record = self.get_record();
         let (database, stream_generation) = {
-            let shared = self.shared.lock();
-            (shared.database.clone(), shared.stream_generation)
+            let shared = self.get_shared();
+            (
+                shared.get_database().cloned(),
+                shared.get_stream_generation(),
+            )
         };
         let (Some(database), Some(database_id)) = (database, record.get_database_id()) else {
-            return Ok(Admission::Postponed(
-                "the node has no open database".to_owned(),
-            ));
+            return Ok(postpone("the node has no open database"));
         };
         if let Some(follower_id) = request.database_id.filter(|&id| id != database_id) {
             return Ok(Admission::Rejected(CloseReason::Foreign {
@@ -295,7 +258,7 @@ impl NodeState {
         if let Some(LogPosition { lsn, .. }) = request.after {
             let durable_lsn = database.get_log().get_durable_position().lsn;
             if lsn > durable_lsn {
-                return Ok(Admission::Postponed(format!(
+                return Ok(postpone(format!(
                     "the node's log ends at LSN {durable_lsn}, before LSN {lsn}"
                 )));
             }
@@ -306,7 +269,7 @@ impl NodeState {
             {
                 // A successor may have replaced this frame.
                 if lsn > database.get_quorum_lsn() {
-                    return Ok(Admission::Postponed(format!(
+                    return Ok(postpone(format!(
                         "the node has another frame at LSN {lsn}, which lacks its quorum"
                     )));
                 }
@@ -330,29 +293,27 @@ impl NodeState {
 
     /// Returns the nodes through which frames reach a follower of this node: primary first.
     pub(crate) fn get_lineage(&self) -> Vec<Peer> {
-        let mut lineage = self.shared.lock().ancestors.clone();
+        let mut lineage = self.get_shared().get_ancestors().to_vec();
         lineage.push(self.get_peer());
         lineage
     }
 
     /// Returns whether followers may still be served from `source`.
     pub(crate) fn is_streaming_from(&self, source: &Source) -> bool {
-        let shared = self.shared.lock();
-        let is_current = shared.halt.is_none()
-            && match shared.phase {
+        let shared = self.get_shared();
+        let is_current = shared.get_halt().is_none()
+            && match shared.get_phase() {
                 Phase::Serving | Phase::WaitingForQuorum { .. } => true,
                 Phase::CatchingUp { .. } => shared.is_synchronous(),
                 _ => false,
             };
         (is_current || (source.is_fetch && source.tracker.is_none()))
-            && shared.stream_generation == source.stream_generation
-            && (shared.database.as_ref())
-                .is_some_and(|current| Arc::ptr_eq(current, &source.database))
+            && shared.get_stream_generation() == source.stream_generation
+            && (shared.get_database()).is_some_and(|current| Arc::ptr_eq(current, &source.database))
     }
 
     fn compare_histories(
         &self,
-        role: Role,
         source: &Source,
         follower: Option<&History>,
     ) -> Result<Decision, StorageError> {
@@ -368,7 +329,8 @@ impl NodeState {
         // A relay can also cut its log meanwhile, and a frame that it has lost is no sign of a fork.
         let durable_lsn = durable_lsn.min(log.get_durable_position().lsn);
         let upstream = UpstreamHistory {
-            role,
+            role: source.get_role(),
+            accepted_loss_term: get_accepted_loss_term(&source.database),
             database_id: source.database_id,
             term: source.term,
             epochs: &source.database.get_epochs(),
@@ -377,49 +339,5 @@ impl NodeState {
             retained_position,
         };
         Ok(decide_handshake(&upstream, follower))
-    }
-
-    /// Returns whether a starting copy first calls `follower`. A [`Hello`] does not show that the log
-    /// has become synchronous, in which case the copy steps down and nothing needs to halt.
-    fn try_defer_refusal(&self, follower: &Peer, reason: &CloseReason) -> bool {
-        matches!(reason, CloseReason::Ahead { .. })
-            && follower.address != self.options.advertise_address
-            && (self.update_startup_check(|check| check.defer_refusal(follower, reason))).is_some()
-    }
-
-    /// Refuses service if that has waited for the call to `address`, which has now ended.
-    pub(crate) fn apply_pending_refusal(&self, address: &str) {
-        let refusal = self.update_startup_check(|check| check.get_pending_refusal(address));
-        if let Some((follower, reason)) = refusal.flatten() {
-            self.refuse_service(self.get_record().term, &follower, &reason);
-        }
-    }
-
-    /// Stops serving for the rest of this process. The next start waits for `follower`,
-    /// so a restart alone does not lift the refusal.
-    pub(crate) fn refuse_service(&self, term: u64, follower: &Peer, reason: &dyn Display) {
-        let message = format!(
-            "this primary is outdated and refuses service; follower {} reports: {reason}",
-            follower.address
-        );
-        let is_primary = self.update_shared(|shared| {
-            // The start-up check can have passed meanwhile, which does not end the term.
-            let is_primary = shared.role == Role::Primary && self.get_record().term == term;
-            if is_primary && shared.halt.is_none() {
-                tracing::error!("{message}");
-                shared.halt = Some(Unavailable::Refused(message));
-                if let Some(database) = &shared.database {
-                    database.end_epoch();
-                }
-            }
-            is_primary
-        });
-        self.try_update_record(|record| {
-            if is_primary && record.role == Role::Primary {
-                (record.may_be_outdated, record.has_refused_service) = (true, true);
-                record.is_standalone = false;
-                record.add_follower(follower);
-            }
-        });
     }
 }

@@ -17,8 +17,8 @@ use waybill_wal::{FrameBatch, LogPosition};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::protocol::{
-    Channel, CloseReason, CopyRequest, FollowerSet, Heartbeat, Hello, Message, PROTOCOL_VERSIONS,
-    Process, Purpose, Report, SeedOffer, Timestamp,
+    Channel, CloseReason, CopyRequest, Heartbeat, Hello, Message, Purpose, Report, SeedOffer,
+    Timestamp,
 };
 use crate::transport::{connect_to_peer, transfer_bytes};
 use crate::{NodeId, Peer, PeerStream, ProcessId};
@@ -129,13 +129,8 @@ impl CopyStream {
         let opened_at = Instant::now();
         let mut channel = Channel::for_follower();
         channel.output.push_message(&Message::Hello(Hello {
-            max_protocol_version: *PROTOCOL_VERSIONS.end(),
-            process: Process {
-                id: ProcessId(0),
-                is_trusted: false,
-            },
-            descendants: Vec::new(),
-            followers: FollowerSet::default(),
+            process_id: ProcessId(0),
+            zone: None,
             follower: Peer {
                 node_id: NodeId(0),
                 address: "copy".to_owned(),
@@ -280,32 +275,23 @@ async fn run_connection(
         let can_receive = decoded.is_none();
         let can_report = is_accepted && !channel.output.has_remaining();
         tokio::select! {
-                            biased;
-                            _ = reports.tick(), if can_report => {
-                                channel.output.push_message(&Message::Report(Report {
-                                    sent_at: opened_at.elapsed().into(),
-                                    durable_lsn: 0,
-                                    applied_lsn: 0,
-                                    heartbeat_time: None,
-                                    offers_vote: false, is_clone: false,
-                has_paused: false,
-        needs_frames: false,
-                is_disk_low: false,
-                downstream_backlog_bytes: 0,
-                followers_version: None,
-                withheld_lsn: None,
-                                }));
-                            }
-                            Some(message) = output.recv() => channel.output.push_message(&message),
-                            Ok(permit) = input.reserve(), if !can_receive => {
-                                permit.send(Ok(decoded.take().expect("a message is waiting")));
-                            }
-                            result = transfer_bytes(&mut stream, &mut channel, can_receive) => {
-                                if let Err(error) = result {
-                                    break error;
-                                }
-                            }
-                        }
+            biased;
+            _ = reports.tick(), if can_report => {
+                channel.output.push_message(&Message::Report(Report {
+                    sent_at: opened_at.elapsed().into(),
+                    ..Report::default()
+                }));
+            }
+            Some(message) = output.recv() => channel.output.push_message(&message),
+            Ok(permit) = input.reserve(), if !can_receive => {
+                permit.send(Ok(decoded.take().expect("a message is waiting")));
+            }
+            result = transfer_bytes(&mut stream, &mut channel, can_receive) => {
+                if let Err(error) = result {
+                    break error;
+                }
+            }
+        }
     };
     // The receiver is dropped only together with this task.
     let _ = input.send(Err(CopyError::from_cause(error))).await;

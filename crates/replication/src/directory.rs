@@ -14,8 +14,8 @@ use waybill_engine::{
 use waybill_vfs::{FileSystem, IoContext, SharedFileSystem, StorageError};
 use waybill_wal::DatabaseId;
 
-use crate::node_file::{Contents, NODE_FILE_NAME, NodeRecord, Resumption};
-use crate::{NewPrimary, NodeError, NodeId, NodeOptions, Peer, Role};
+use crate::node_file::{Contents, NODE_FILE_NAME, NodeRecord};
+use crate::{NewPrimary, NodeError, NodeId, NodeOptions, Role};
 
 pub(crate) const SEED_STORE_DIRECTORY: &str = "store.seed";
 pub(crate) const SEED_LOG_DIRECTORY: &str = "wal.seed";
@@ -52,7 +52,7 @@ pub fn initialize_node_with_ids(
 ) -> Result<(), NodeError> {
     let primary = NewPrimary::begin(file_system, directory, node_id)?;
     create_database(file_system, directory, database_id)?;
-    Ok(primary.finish(database_id, 1)?)
+    Ok(primary.finish(database_id, 0)?)
 }
 
 /// Returns the identifier of the database in `directory`. Changes no file and takes no lock.
@@ -80,13 +80,22 @@ pub fn has_unfinished_switch(file_system: &SharedFileSystem, directory: &Path) -
     )
 }
 
-/// Locks the data directory and returns its record, adjusted to `options`. Changes no file of an
-/// existing node. `new_node_id` is used if the directory is new or a follower's copy.
+/// A locked data directory.
+pub(crate) struct OpenedDirectory {
+    pub lock: DirectoryLock,
+    /// The stored record, adjusted to the options.
+    pub record: NodeRecord,
+    /// Whether the configured upstream differs from the stored one.
+    pub has_new_upstream: bool,
+}
+
+/// Locks the data directory. Changes no file of an existing node. `new_node_id` is used if the
+/// directory is new, or a copy without a database.
 pub(crate) fn open_directory(
     file_system: &dyn FileSystem,
     options: &NodeOptions,
     new_node_id: NodeId,
-) -> Result<(DirectoryLock, NodeRecord), NodeError> {
+) -> Result<OpenedDirectory, NodeError> {
     let directory = &options.data_directory;
     let is_follower = options.follow.is_some();
     if is_follower {
@@ -105,64 +114,48 @@ pub(crate) fn open_directory(
         None => return Err(NodeError::NotInitialized(directory.clone())),
     };
     restrict_access(file_system, directory);
-    let is_outdated = is_copy || record.may_be_outdated;
-    record.may_be_outdated = is_outdated && !options.trust_copied_directory;
-    record.is_trusted_copy |= is_outdated && options.trust_copied_directory;
-    let starts_as_primary =
-        record.role == Role::Primary && (!is_follower || record.upstream_address.is_some());
-    if is_outdated && options.trust_copied_directory && starts_as_primary {
-        // Clients may know LSNs that the original has used since the copy was taken.
-        record.resumption = Some(Resumption::LostFrames);
+    record.is_copy |= is_copy;
+    match record.role {
+        _ if is_follower => {}
+        Role::Primary if record.contents == Contents::Empty => {
+            return Err(NodeError::NotInitialized(directory.clone()));
+        }
+        Role::Follower if !record.has_seen_promotion() => {
+            return Err(NodeError::FollowerDirectory(directory.clone()));
+        }
+        _ => {}
+    }
+    if record.contents == Contents::Empty {
+        if !is_follower && record.primary.is_none() {
+            // Without `--follow` and a log, nothing else names an upstream.
+            let member = record.list_other_members().next().cloned();
+            record.primary = Some(member.ok_or(NodeError::FollowerDirectory(directory.clone()))?);
+        }
+        if record.is_copy || record.role == Role::Primary {
+            record.replace_node_id(new_node_id);
+        }
     }
     let new_upstream = (options.follow.as_ref())
         .filter(|&address| Some(address) != record.upstream_address.as_ref());
-    match record.role {
-        Role::Primary if record.contents == Contents::Empty && !is_follower => {
-            return Err(NodeError::NotInitialized(directory.clone()));
-        }
-        Role::Follower if !is_follower && !record.has_seen_promotion() => {
-            return Err(NodeError::FollowerDirectory(directory.clone()));
-        }
-        Role::Primary if !is_follower => {}
-        // With its own command line, a promoted node has only moved to another disk.
-        Role::Primary
-            if new_upstream.is_none()
-                && record.original_address.as_ref() == Some(&options.advertise_address) => {}
-        // A copy of any node can start a follower, but the original may still use the node id.
-        _ if record.may_be_outdated || (is_outdated && record.contents == Contents::Empty) => {
-            // Without `--follow` and a log, nothing else names an upstream.
-            let mut peers: Vec<Peer> = (record.primary.into_iter().chain(record.followers.peers))
-                .filter(|peer| !is_follower && peer.address != options.advertise_address)
-                .collect();
-            record = NodeRecord {
-                primary: (!peers.is_empty()).then(|| peers.remove(0)),
-                fallbacks: peers,
-                term: record.term,
-                contents: record.contents,
-                follows_primary: record.follows_primary,
-                upstream_address: record.upstream_address,
-                ..NodeRecord::new(new_node_id, Role::Follower)
-            };
-        }
-        // A promoted node keeps its `--follow`, so a new value may be just a new address. The start-up
-        // check finds out.
-        Role::Primary if record.upstream_address.is_some() => {
-            if new_upstream != Some(&options.advertise_address) {
-                return Ok((lock, record));
-            }
-        }
-        // The node file keeps the role until an upstream has accepted the node, so that a wrong
-        // flag demotes no primary.
-        Role::Primary => record.role = Role::Follower,
-        Role::Follower => {}
-    }
     if let Some(address) = new_upstream {
         record.set_upstream(address);
     }
-    if record.contents == Contents::Empty && !is_follower && record.primary.is_none() {
-        return Err(NodeError::FollowerDirectory(directory.clone()));
+    Ok(OpenedDirectory {
+        lock,
+        record,
+        has_new_upstream: new_upstream.is_some_and(|address| *address != options.advertise_address),
+    })
+}
+
+/// Removes the file in which a repair before format version 5 of the node file recorded its last
+/// frame. A forced promotion keeps all frames.
+pub(crate) fn remove_repaired_end_file(file_system: &dyn FileSystem, directory: &Path) {
+    let path = directory.join("repaired-end");
+    if matches!(file_system.exists(&path), Ok(true))
+        && let Err(error) = file_system.remove_file(&path)
+    {
+        tracing::warn!(%error, ?path, "cannot remove an unused file");
     }
-    Ok((lock, record))
 }
 
 /// Replaces the database directories with those of a complete seed. Repeatable after a crash.

@@ -16,13 +16,16 @@ pub struct NodeOptions {
     /// The `HOST:PORT` of the upstream. `None` runs the primary. A promotion overrides either.
     pub follow: Option<String>,
     /// The number of followers that must sync a commit, which a node that starts as the primary
-    /// logs. `None` keeps the logged number.
+    /// logs. `None` keeps the logged number, which rises from 0 to 1 with the third voter unless an
+    /// operator has set it.
     pub sync_follower_count: Option<usize>,
+    /// The failure domain of the node. `None` is a zone of its own.
+    pub zone: Option<String>,
     /// Keeps a follower from becoming a voter.
     pub declines_vote: bool,
     /// Lets a follower serve reads before it has caught up.
     pub allow_stale_reads: bool,
-    /// Declares the data directory current, so that the node needs no peer to confirm that.
+    /// Declares the data directory current, so that the node forces its promotion if no election is possible.
     pub trust_copied_directory: bool,
     /// The password and TLS settings of connections to other nodes.
     pub connector: Connector,
@@ -52,7 +55,7 @@ pub struct ReplicationTimings {
     pub follower_timeout: Duration,
     /// The time limit for a probe, a vote or another request to a peer.
     pub call_timeout: Duration,
-    /// How long a primary with `trust_copied_directory` waits for the positions of its followers.
+    /// How long a node with `trust_copied_directory` waits for an ordinary election.
     pub startup_wait: Duration,
     /// How long voters must be without a primary that can commit before they elect another.
     pub election_timeout: Duration,
@@ -63,6 +66,11 @@ impl ReplicationTimings {
     /// a lack of commits, which overload can cause too, so it takes less than `election_timeout`.
     pub(crate) fn get_silence_timeout(&self) -> Duration {
         (self.election_timeout * 2 / 5).max(4 * self.heartbeat_interval)
+    }
+
+    /// Returns how long a voter must be absent before another follower replaces it: 10 s by default.
+    pub fn get_replacement_timeout(&self) -> Duration {
+        self.election_timeout * 40 / 3
     }
 }
 

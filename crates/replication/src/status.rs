@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use waybill_engine::Membership;
+use waybill_engine::{Membership, Voter};
 use waybill_wal::{DatabaseId, Lsn};
 
-use crate::{NodeId, Peer, Role};
+use crate::{NodeId, Peer, ProcessId, Role, WaitStatus};
 
 /// With more unsent log, a follower is catching up after an outage, or its link is always too slow.
 const MAX_BACKLOG_BYTES: u64 = 128 << 20;
@@ -16,7 +16,7 @@ const MAX_BACKLOG_BYTES: u64 = 128 << 20;
 pub enum State {
     /// Replays its own log.
     Recovering,
-    /// A starting primary waits for the positions of its followers, or for its quorum.
+    /// A former primary waits for its election, or a new one for its quorum.
     WaitingForFollowers,
     /// A follower has not been close to its upstream since it started, re-seeded or halted.
     CatchingUp,
@@ -80,6 +80,10 @@ pub struct NodeStatus {
     pub state: State,
     /// The identifier of the node.
     pub node_id: NodeId,
+    /// The identifier of this run of the node.
+    pub process_id: ProcessId,
+    /// The failure domain of the node.
+    pub zone: Option<String>,
     /// The database, or `None` before a follower's first seed has finished.
     pub database_id: Option<DatabaseId>,
     /// The highest term that the node has seen.
@@ -101,6 +105,8 @@ pub struct NodeStatus {
     /// The most severe current error, or else the last damage in transit.
     pub last_error: Option<String>,
     /// What the node is waiting for, if it cannot serve every request of its role.
+    pub wait: Option<WaitStatus>,
+    /// The message of `wait`.
     pub progress: Option<String>,
     /// The progress of the current seed.
     pub seed: Option<SeedProgress>,
@@ -130,7 +136,14 @@ impl NodeStatus {
             State::Halted => "halted",
         };
         let membership = self.membership.as_ref();
-        let voters = membership.map_or(&[][..], |membership| &membership.voters);
+        let voters = membership.map_or(&[][..], |membership| &membership.current.voters);
+        let wait = self.wait.as_ref();
+        let wait_nodes: Vec<String> = (wait.iter().flat_map(|wait| &wait.nodes))
+            .map(|Peer { node_id, address }| format!("{node_id}@{address}"))
+            .collect();
+        let format_flag = |get_flag: fn(&Membership) -> bool| {
+            u8::from(membership.is_some_and(get_flag)).to_string()
+        };
         let fields = [
             ("role", role.to_owned()),
             ("state", state.to_owned()),
@@ -154,6 +167,11 @@ impl NodeStatus {
             ("last_error", self.last_error.clone().unwrap_or_default()),
             ("progress", self.progress.clone().unwrap_or_default()),
             (
+                "wait_reason",
+                wait.map_or("", |wait| wait.reason.get_name()).to_owned(),
+            ),
+            ("wait_nodes", wait_nodes.join(",")),
+            (
                 "diverged_directory",
                 self.diverged_directory
                     .clone()
@@ -165,21 +183,23 @@ impl NodeStatus {
             (
                 "sync_followers",
                 membership
-                    .map_or(0, |membership| membership.sync_follower_count)
+                    .map_or(0, |membership| membership.current.sync_follower_count)
                     .to_string(),
             ),
+            (
+                "sync_opt_out",
+                format_flag(|membership| membership.has_sync_opt_out),
+            ),
+            (
+                "voter_change_pending",
+                format_flag(|membership| membership.previous.is_some()),
+            ),
+            ("zone", self.zone.clone().unwrap_or_default()),
             ("voter_count", voters.len().to_string()),
             ("follower_count", self.followers.len().to_string()),
         ];
-        let voter_fields = voters
-            .iter()
-            .enumerate()
-            .map(|(index, Peer { node_id, address })| {
-                (
-                    format!("voter{index}"),
-                    format!("address={address},node_id={node_id}"),
-                )
-            });
+        let voter_fields = (voters.iter().enumerate())
+            .map(|(index, voter)| (format!("voter{index}"), format_voter(voter)));
         let follower_fields = (self.followers.iter().enumerate())
             .map(|(index, follower)| (format!("follower{index}"), follower.format_info_value()));
         (fields
@@ -190,6 +210,16 @@ impl NodeStatus {
         .map(|(name, value)| (name, value.replace(char::is_control, " ")))
         .collect()
     }
+}
+
+fn format_voter(Voter { peer, zone, .. }: &Voter) -> String {
+    let zone = zone.as_ref().map(|zone| format!(",zone={zone}"));
+    format!(
+        "address={},node_id={}{}",
+        peer.address,
+        peer.node_id,
+        zone.unwrap_or_default()
+    )
 }
 
 impl FollowerStatus {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use waybill_engine::{LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME};
 use waybill_vfs::{IoContext, SharedFileSystem, StorageError};
-use waybill_wal::{DatabaseId, LogPosition};
+use waybill_wal::DatabaseId;
 
 use crate::directory::{
     DirectoryLock, SEED_DAMAGED_DIRECTORY, SEED_LOG_DIRECTORY, SEED_STORE_DIRECTORY,
@@ -12,8 +12,7 @@ use crate::directory::{
     read_record, remove_seed_directories, remove_subdirectory, rename_seed_directories,
     restrict_access,
 };
-use crate::node_file::{Contents, NodeRecord, Resumption};
-use crate::repaired_end::{read_repaired_end, write_repaired_end};
+use crate::node_file::{Contents, NodeRecord};
 use crate::{NodeError, NodeId, Role};
 
 /// The locked directory of a primary whose database is being written. No node starts in it before
@@ -64,6 +63,7 @@ impl NewPrimary {
     pub fn finish(mut self, database_id: DatabaseId, term: u64) -> Result<(), StorageError> {
         (self.file_system.sync_directory(&self.directory)).context("sync", &self.directory)?;
         (self.record.contents, self.record.term) = (Contents::Database(database_id), term);
+        self.record.led_term = term;
         self.record.write(&*self.file_system, &self.directory)
     }
 }
@@ -86,7 +86,7 @@ impl StoppedNode {
         let (mut record, is_copy) =
             read_record(&**file_system, directory)?.ok_or_else(not_initialized)?;
         // Rewriting the node file erases the evidence that it was a copy.
-        record.may_be_outdated |= is_copy;
+        record.is_copy |= is_copy;
         let mut node = Self {
             file_system: file_system.clone(),
             directory: directory.to_owned(),
@@ -116,15 +116,15 @@ impl StoppedNode {
         self.record.term
     }
 
-    /// Returns the addresses in the node's stored set of followers.
+    /// Returns the addresses of the other members that the node has stored.
     pub fn get_follower_addresses(&self) -> impl Iterator<Item = &str> {
-        (self.record.followers.peers.iter()).map(|peer| peer.address.as_str())
+        (self.record.list_other_members()).map(|peer| peer.address.as_str())
     }
 
     /// Returns whether a follower of this node may run at `address`.
     pub fn may_have_follower_at(&self, address: &str) -> bool {
-        !self.record.followers.peers.is_empty()
-            && self.record.original_address.as_deref() != Some(address)
+        self.get_follower_addresses().next().is_some()
+            && self.record.address.as_deref() != Some(address)
     }
 
     /// Returns the directory in which a replacement of the log is built.
@@ -142,16 +142,6 @@ impl StoppedNode {
         remove_seed_directories(&*self.file_system, &self.directory)
     }
 
-    /// Records the `end` of a replacement log that was built without a witness.
-    pub fn record_repaired_end(&self, end: LogPosition) -> Result<(), StorageError> {
-        write_repaired_end(&*self.file_system, &self.directory, end)
-    }
-
-    /// Fails if the file that [`Self::record_repaired_end`] has written is damaged.
-    pub fn verify_repaired_end(&self) -> Result<(), StorageError> {
-        read_repaired_end(&*self.file_system, &self.directory).map(drop)
-    }
-
     /// Switches to the replacements that exist, and returns where the old files are kept. If the new
     /// log `may_be_outdated`, the node starts as one in a copied directory does, and a primary
     /// jumps past the LSNs that it may have lost.
@@ -165,10 +155,10 @@ impl StoppedNode {
         (self.file_system.sync_directory(&self.directory)).context("sync", &self.directory)?;
         // No peer could confirm a primary without followers, and the operator has accepted the loss.
         let has_peers =
-            self.record.role == Role::Follower || !self.record.followers.peers.is_empty();
-        self.record.may_be_outdated |= may_be_outdated && has_peers;
-        if may_be_outdated && self.record.role == Role::Primary {
-            self.record.resumption = Some(Resumption::LostFrames);
+            self.record.role == Role::Follower || self.get_follower_addresses().next().is_some();
+        if may_be_outdated {
+            self.record.is_copy |= has_peers;
+            self.record.lost_frames_term = Some(self.record.term);
         }
         self.write_contents(Contents::Switching(self.database_id))?;
         self.finish_switch()?;
@@ -184,8 +174,10 @@ impl StoppedNode {
             Role::Follower,
             "a primary never seeds itself"
         );
-        let follower_ids = self.record.followers.peers.iter().map(|peer| peer.node_id);
-        self.record.may_be_outdated |= follower_ids.ne([self.record.node_id]);
+        let members = &self.record.members;
+        let is_only_follower =
+            members.contains(self.record.node_id) && self.get_follower_addresses().count() <= 1;
+        self.record.is_copy |= !is_only_follower;
         let damaged_directory = find_damaged_directory(&*self.file_system, &self.directory)?;
         let file_system = &*self.file_system;
         file_system

@@ -19,7 +19,7 @@ impl WaitLog {
             return;
         }
         self.next_check_at = now + node.options.timings.election_timeout;
-        let progress = node.shared.lock().describe_progress(&node.options);
+        let progress = (node.get_shared().get_wait(&node.options)).map(|wait| wait.message);
         if progress != self.progress {
             self.progress = progress;
             self.is_logged = false;

@@ -64,8 +64,8 @@ impl Membership {
         // The first election needs all voters of the memberships in between.
         if earlier.previous.is_some() {
             self.followers = earlier.current.list_peers().cloned().collect();
-            let others = (earlier.followers.iter())
-                .filter(|peer| !earlier.current.contains(peer.node_id));
+            let others =
+                (earlier.followers.iter()).filter(|peer| !earlier.current.contains(peer.node_id));
             self.followers.extend(others.cloned());
         }
     }

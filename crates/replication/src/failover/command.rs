@@ -3,7 +3,7 @@
 use tokio::sync::oneshot;
 use waybill_wal::Lsn;
 
-use crate::protocol::{Action, FollowerSet, MemberState};
+use crate::protocol::{Action, MemberState};
 use crate::{NodeState, Peer};
 
 /// Bounds the events of a supervisor that is busy with its disk. Further ones are dropped.
@@ -24,7 +24,7 @@ pub enum AdminCommand {
     SetSyncFollowerCount(usize),
 }
 
-/// Which proofs a promotion may do without.
+/// Which risks a promotion may take.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PromoteOptions {
     /// Proceed although an acknowledged commit may be lost.
@@ -70,10 +70,6 @@ pub(crate) enum Event {
     Request(Action, oneshot::Sender<MemberState>),
     /// This peer has seen this term.
     Term(Peer, u64),
-    /// This follower holds frames through this LSN that the starting primary lacks.
-    FollowerAhead(Peer, Lsn),
-    /// A follower holds this set and frames of a term that this node has led, but its disk lacks.
-    LostPromotion(FollowerSet),
     /// The process of this term's primary has probably ended.
     PrimaryExit {
         term: u64,
@@ -91,8 +87,6 @@ impl NodeState {
     pub(crate) fn post_event(&self, event: Event) {
         let mut events = self.events.lock();
         events.retain(|queued| match (queued, &event) {
-            // A starting primary repeats this request until it gets an answer.
-            (Event::Request(Action::ConfirmPosition(_), reply), _) => !reply.is_closed(),
             // A voter that stored each ballot on a slow disk would never reach the current one.
             (Event::Request(Action::Vote(queued), _), Event::Request(Action::Vote(ballot), _)) => {
                 queued.term >= ballot.term

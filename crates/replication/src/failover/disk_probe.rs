@@ -74,7 +74,7 @@ impl NodeState {
         (self.file_system.remove_file(&path)).context("remove", &path)?;
         // Storage may compress zeros.
         let mut bytes = vec![0; WRITE_BYTES];
-        self.shared.lock().random.fill_bytes(&mut bytes);
+        self.random.lock().fill_bytes(&mut bytes);
         for index in 0..SYNC_COUNT {
             (file.write_all_at(&bytes, index * WRITE_BYTES as u64)).context("write", &path)?;
             file.sync_data().context("sync", &path)?;

@@ -1,407 +1,298 @@
-//! Plans changes of the membership. Pure functions.
+//! Chooses the voters. Pure functions.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
 
-use waybill_engine::{Membership, NodeId, Peer};
+use waybill_engine::{Membership, NodeId, ProcessId, Voter, VoterSet};
 
-use super::AdminCommand;
-use super::lost_members::{find_lost_member, find_member, has_name};
-use super::quorum::{Standing, Tally, find_standing};
-use crate::protocol::Process;
+use super::quorum::{Participant, admits_processes, has_same_quorums, is_quorum};
+use super::tracker::{FollowerProgress, get_participant};
 
 /// Followers become voters by themselves up to this number of voters, or up to `2k + 1`.
-const DEFAULT_VOTER_COUNT: usize = 5;
+const DEFAULT_VOTER_COUNT: usize = 3;
+/// The number of voters if the operator has set k to 0. No commit waits for them.
+const ASYNCHRONOUS_VOTER_COUNT: usize = 5;
 /// Keeps a membership within one frame.
-const MAX_VOTER_COUNT: usize = 31;
+pub(super) const MAX_VOTER_COUNT: usize = 31;
+const MAX_FORMER_VOTER_COUNT: usize = 16;
 const MAX_REMOVED_COUNT: usize = 64;
 
-/// A follower that is streaming from the primary.
-pub struct LiveFollower {
-    pub peer: Peer,
-    pub process: Process,
-    /// Whether it has caught up and offers to vote.
-    pub is_ready: bool,
-    /// See [`Report::is_clone`](crate::protocol::Report::is_clone).
-    pub is_clone: bool,
+/// The nodes that a primary can choose from.
+pub(super) struct Roster<'a> {
+    pub primary: Voter,
+    /// The followers that stream from the primary, and have recently reported.
+    pub live: &'a [FollowerProgress],
+    /// The voters that have been absent for long enough to lose their vote.
+    pub expired_ids: Vec<NodeId>,
+    /// The follower that an operator is promoting.
+    pub candidate_id: Option<NodeId>,
 }
 
-/// Returns the membership with the processes of restarted voters, and with the next ready follower
-/// or as many as it needs to be able to commit. A follower with the address of a voter replaces
-/// that voter once it is absent, even if the follower was removed under another address.
-pub fn plan_enrollment(
-    current: &Membership,
-    is_committed: bool,
-    followers: &[LiveFollower],
-    cascaded: &[Peer],
-) -> Option<Membership> {
-    // A change waits for the previous one, unless that one cannot commit without it.
-    if !is_committed && can_commit(current, followers) {
-        return None;
+fn get_target_voter_count(membership: &Membership) -> usize {
+    match membership.has_sync_opt_out {
+        true => ASYNCHRONOUS_VOTER_COUNT,
+        false => (2 * membership.current.sync_follower_count + 1)
+            .clamp(DEFAULT_VOTER_COUNT, MAX_VOTER_COUNT),
     }
-    let mut next = current.clone();
-    confirm_processes(&mut next, followers);
-    for LiveFollower {
-        peer,
-        process,
-        is_clone,
-        ..
-    } in followers.iter().filter(|follower| follower.is_ready)
-    {
-        if next != *current && can_commit(&next, followers) {
-            break;
-        }
-        match find_standing(&next, peer, *process) {
-            Some((index, standing)) => {
-                let voter = &next.voters[index];
-                let is_present = |other: &LiveFollower| match standing {
-                    Standing::Replaced => other.peer.node_id == voter.node_id,
-                    // A clone must not move its running original.
-                    _ => other.peer == *voter && peer != voter,
-                };
-                if voter.node_id != next.primary_id
-                    && !followers.iter().any(is_present)
-                    && (standing != Standing::Replaced
-                        || can_replace_voter(current, followers, cascaded))
-                {
-                    if standing == Standing::Replaced && !can_swap_voter(&next, false) {
-                        next.voters.remove(index);
-                        (next.removed_ids).retain(|&node_id| node_id != peer.node_id);
-                    } else {
-                        set_voter(&mut next, peer, followers);
-                    }
-                }
-            }
-            None if current.removed_ids.contains(&peer.node_id) => {}
-            None if *is_clone && next.voters.len() > next.sync_follower_count => {}
-            None if has_free_voter_slot(&next) => next.voters.push(peer.clone()),
-            None => {}
-        }
-        confirm_processes(&mut next, followers);
-    }
-    (next != *current && can_commit(&next, followers)).then_some(next)
 }
 
-/// Returns the membership without a former primary that declines the vote, if commits can do
-/// without it. Such a node has named itself in `removed_ids`.
-pub fn plan_vote_withdrawal(
-    current: &Membership,
-    followers: &[LiveFollower],
-) -> Option<Membership> {
-    let node_id = (followers.iter().filter(|follower| !follower.is_ready))
-        .map(|follower| follower.peer.node_id)
-        .find(|&node_id| {
-            node_id != current.primary_id
-                && current.removed_ids.contains(&node_id)
-                && current.find_voter(node_id).is_some()
-        })?;
-    let mut next = current.clone();
-    next.voters.retain(|voter| voter.node_id != node_id);
-    // It enrolls again if it offers its vote.
-    next.removed_ids.retain(|&removed_id| removed_id != node_id);
-    confirm_processes(&mut next, followers);
-    can_commit(&next, followers).then_some(next)
-}
-
-/// Returns whether enough voters would learn of a replacement. The replaced voter may only have
-/// moved, and must not elect an old disk of the primary, or be promoted while the lease lasts.
-fn can_replace_voter(
+/// Returns whether the primary of `membership` is about to make the follower `process_id` of
+/// `voter` an admitted voter, or is changing the voters.
+pub(crate) fn expects_enrollment(
     membership: &Membership,
-    followers: &[LiveFollower],
-    cascaded: &[Peer],
+    voter: &Voter,
+    process_id: ProcessId,
 ) -> bool {
-    let is_connected = |voter: &&Peer| {
-        is_live(followers, voter.node_id)
-            || cascaded.iter().any(|peer| peer.node_id == voter.node_id)
-    };
-    let connected_count = membership.voters.iter().filter(is_connected).count();
-    match membership.is_synchronous() {
-        // The change commits only once they have synced it.
-        true => membership.voters.len() > 2,
-        false => 2 * connected_count + 1 >= membership.voters.len(),
-    }
-}
-
-/// Returns whether one frame may replace a voter. Otherwise the new one enrolls after the removal:
-/// majorities of an odd number of asynchronous followers need not intersect across a replacement.
-fn can_swap_voter(membership: &Membership, has_pending_rise: bool) -> bool {
-    let follower_count = membership.voters.len() - 1;
-    (membership.is_synchronous() && !has_pending_rise)
-        || follower_count.is_multiple_of(2)
-        || follower_count == 1
-}
-
-/// Returns the membership with the present addresses of `descendants`, if a voter among them has
-/// moved. An asynchronous voter can follow a relay, and then never enrolls at its new address.
-pub fn plan_address_changes(current: &Membership, descendants: &[Peer]) -> Option<Membership> {
-    let mut next = current.clone();
-    for voter in (next.voters.iter_mut()).filter(|voter| !descendants.contains(voter)) {
-        if let Some(peer) = (descendants.iter()).find(|peer| peer.node_id == voter.node_id) {
-            voter.clone_from(peer);
+    let set = &membership.current;
+    membership.previous.is_some()
+        || match set.find_voter(voter.peer.node_id) {
+            Some(logged) => admits_processes(set) && logged.process_id != Some(process_id),
+            None => {
+                set.voters.len() < get_target_voter_count(membership)
+                    || set
+                        .list_peers()
+                        .any(|peer| peer.address == voter.peer.address)
+            }
         }
-    }
-    let addresses: BTreeSet<&String> = next.voters.iter().map(|voter| &voter.address).collect();
-    (next != *current && addresses.len() == next.voters.len()).then_some(next)
 }
 
-/// Makes `peer` a voter in place of the one with its node id, and of absent ones with its address.
-pub fn set_voter(membership: &mut Membership, peer: &Peer, followers: &[LiveFollower]) {
-    let Membership {
-        voters, primary_id, ..
-    } = membership;
-    let is_replaced = |voter: &Peer| {
-        let is_absent = voter.node_id != *primary_id && !is_live(followers, voter.node_id);
-        voter.node_id == peer.node_id || (voter.address == peer.address && is_absent)
-    };
-    let index = voters.iter().position(is_replaced).unwrap_or(voters.len());
-    voters.retain(|voter| !is_replaced(voter));
-    voters.insert(index, peer.clone());
-    (membership.removed_ids).retain(|&node_id| node_id != peer.node_id);
-}
-
-/// Names a live process for each voter whose named process is not live. Only a synchronous
-/// membership names its followers' processes, so that an asynchronous restart logs no frame.
-pub fn confirm_processes(membership: &mut Membership, followers: &[LiveFollower]) {
-    let mut process_ids = std::mem::take(&mut membership.process_ids);
-    process_ids.retain(|&node_id, _| {
-        node_id == membership.primary_id
-            || (membership.is_synchronous() && membership.find_voter(node_id).is_some())
-    });
-    for follower in followers.iter().filter(|_| membership.is_synchronous()) {
-        let node_id = follower.peer.node_id;
-        let is_named = |other: &LiveFollower| process_ids.get(&node_id) == Some(&other.process.id);
-        if node_id != membership.primary_id
-            && membership.find_voter(node_id).is_some()
-            && !followers.iter().any(is_named)
-        {
-            process_ids.insert(node_id, follower.process.id);
-        }
-    }
-    membership.process_ids = process_ids;
-}
-
-/// Returns the membership that `command` asks for, or why it is refused. A removal may also name one
-/// of `members` that has no vote. The removed node is the last of `removed_ids`. No follower enrolls
-/// while `has_pending_rise`.
-pub fn plan_command(
-    current: &Membership,
-    command: &AdminCommand,
-    followers: &[LiveFollower],
-    members: &[Peer],
-    has_pending_rise: bool,
-) -> Result<Membership, String> {
-    let is_loss = matches!(command, AdminCommand::RemoveLostNode(_));
-    let mut next = current.clone();
-    match command {
-        AdminCommand::AddVoter(name) => {
-            let follower = followers
-                .iter()
-                .find(|follower| has_name(&follower.peer, name));
-            let peer = match follower {
-                Some(follower) if current.find_voter(follower.peer.node_id).is_some() => {
-                    return Ok(next);
-                }
-                Some(follower) if follower.is_ready => &follower.peer,
-                Some(_) => {
-                    return Err(format!(
-                        "{name} has not caught up, follows a relay, or runs with --no-vote"
-                    ));
-                }
-                None => {
-                    return Err(format!(
-                        "{name} is not streaming directly from this primary"
-                    ));
-                }
-            };
-            if next.voters.len() == MAX_VOTER_COUNT {
-                return Err(format!("a cluster has at most {MAX_VOTER_COUNT} voters"));
-            }
-            if (next.voters.iter()).any(|voter| voter.address == peer.address) {
-                return Err(format!(
-                    "another voter has the address {}; remove it first, or change --advertise",
-                    peer.address
-                ));
-            }
-            next.removed_ids.retain(|&node_id| node_id != peer.node_id);
-            next.voters.push(peer.clone());
-        }
-        AdminCommand::RemoveVoter(name) | AdminCommand::RemoveLostNode(name) => {
-            let members = [&current.voters, members].concat();
-            let node_id = match is_loss {
-                true => find_lost_member(&members, name, |node_id| is_live(followers, node_id))?,
-                false => find_member(&members, name)?,
-            };
-            if node_id == current.primary_id {
-                return Err(format!("{name} is the primary; promote another node first"));
-            }
-            let is_replacement = |follower: &&LiveFollower| {
-                let standing = find_standing(current, &follower.peer, follower.process);
-                matches!(standing, Some((index, Standing::Replaced)) if current.voters[index].node_id == node_id)
-            };
-            // A clone enrolls only once the voters are too few, but such a removal is refused.
-            let is_required_clone = |follower: &&LiveFollower| {
-                follower.is_clone
-                    && !has_pending_rise
-                    && current.find_voter(node_id).is_some()
-                    && current.voters.len() <= current.sync_follower_count + 1
-                    && find_standing(current, &follower.peer, follower.process).is_none()
-                    && !current.removed_ids.contains(&follower.peer.node_id)
-            };
-            let mut ready_followers = followers.iter().filter(|follower| follower.is_ready);
-            if is_loss
-                && can_swap_voter(current, has_pending_rise)
-                && let Some(follower) = (ready_followers.clone().find(is_replacement))
-                    .or_else(|| ready_followers.find(is_required_clone))
-            {
-                set_voter(&mut next, &follower.peer, followers);
-            }
-            next.voters.retain(|voter| voter.node_id != node_id);
-            next.removed_ids.retain(|&removed_id| removed_id != node_id);
-            if next.removed_ids.len() >= MAX_REMOVED_COUNT {
-                next.removed_ids.remove(0);
-            }
-            next.removed_ids.push(node_id);
-        }
-        AdminCommand::SetSyncFollowerCount(count) => next.sync_follower_count = *count,
-        AdminCommand::Promote(_) => unreachable!("a promotion changes no membership"),
-    }
-    confirm_processes(&mut next, followers);
-    // New voters may be waiting for the removal of a lost follower.
-    let may_block_enrollment = is_loss && (has_pending_rise || next.voters == current.voters);
-    if !(can_commit(&next, followers) || may_block_enrollment) {
-        return Err(format!(
-            "commits would wait for {} followers, but only {} voting followers would be connected",
-            next.sync_follower_count,
-            count_live_voters(&next, followers)
-        ));
-    }
-    Ok(next)
-}
-
-/// Returns whether a further follower becomes a voter by itself.
-pub fn has_free_voter_slot(membership: &Membership) -> bool {
-    let voter_limit = DEFAULT_VOTER_COUNT.max(2 * membership.sync_follower_count + 1);
-    membership.voters.len() < voter_limit.min(MAX_VOTER_COUNT)
-}
-
-pub fn is_live(followers: &[LiveFollower], node_id: NodeId) -> bool {
-    followers
-        .iter()
-        .any(|follower| follower.peer.node_id == node_id)
-}
-
-fn count_live_voters(membership: &Membership, followers: &[LiveFollower]) -> usize {
+/// Keeps `node_id` from becoming a voter again by itself.
+pub(super) fn record_removal(membership: &mut Membership, node_id: NodeId) {
     membership
-        .voters
-        .iter()
-        .filter(|voter| is_live(followers, voter.node_id))
-        .count()
+        .removed_ids
+        .retain(|&other_id| other_id != node_id);
+    if membership.removed_ids.len() == MAX_REMOVED_COUNT {
+        membership.removed_ids.remove(0);
+    }
+    membership.removed_ids.push(node_id);
 }
 
-fn can_commit(membership: &Membership, followers: &[LiveFollower]) -> bool {
-    let voters = (followers.iter())
-        .filter(|follower| membership.find_voter(follower.peer.node_id).is_some())
-        .map(|follower| (&follower.peer, follower.process));
-    let primary = membership.find_voter(membership.primary_id).map(|peer| {
-        let id = membership.process_ids[&peer.node_id];
-        (
-            peer,
-            Process {
-                id,
-                is_trusted: false,
-            },
-        )
-    });
-    Tally::new(membership, voters.chain(primary), &[]).has_count(membership.sync_follower_count + 1)
+/// Remembers the voters of `earlier` that `next` lacks, until their addresses have voters again.
+pub(super) fn record_former_voters(next: &mut Membership, earlier: &VoterSet) {
+    let former = earlier
+        .list_peers()
+        .filter(|peer| !next.current.contains(peer.node_id));
+    for peer in Vec::from_iter(former.cloned()) {
+        next.former_voters
+            .retain(|other| other.node_id != peer.node_id);
+        next.former_voters.push(peer);
+    }
+    next.former_voters
+        .retain(|peer| !next.current.contains(peer.node_id));
+    let excess_count = next
+        .former_voters
+        .len()
+        .saturating_sub(MAX_FORMER_VOTER_COUNT);
+    next.former_voters.drain(..excess_count);
 }
 
-#[cfg(test)]
-mod tests {
-    use super::super::quorum::tests::{create_membership, create_peer, create_process};
-    use super::*;
-
-    fn create_followers(indexes: impl IntoIterator<Item = u64>) -> Vec<LiveFollower> {
-        indexes
-            .into_iter()
-            .map(|index| LiveFollower {
-                peer: create_peer(index),
-                process: create_process(index),
-                is_ready: true,
-                is_clone: false,
-            })
-            .collect()
+impl Roster<'_> {
+    pub fn list_participants(&self) -> Vec<Participant> {
+        let voters = self.live.iter().map(|follower| &follower.voter);
+        voters.chain([&self.primary]).map(get_participant).collect()
     }
 
-    #[test]
-    fn first_voters_join_together_and_stop_at_the_limit() {
-        let current = create_membership([0], 2);
-        assert_eq!(
-            plan_enrollment(&current, false, &create_followers([1]), &[]),
-            None
-        );
-        assert_eq!(
-            plan_enrollment(&current, false, &create_followers(1..9), &[]),
-            Some(create_membership(0..3, 2))
-        );
-        assert_eq!(
-            plan_enrollment(
-                &create_membership(0..5, 2),
-                true,
-                &create_followers(1..9),
-                &[]
-            ),
-            None
-        );
+    pub fn find_follower(&self, node_id: NodeId) -> Option<&FollowerProgress> {
+        (self.live.iter()).find(|follower| follower.voter.peer.node_id == node_id)
     }
 
-    #[test]
-    fn new_disk_replaces_only_an_absent_voter_with_its_address() {
-        let current = create_membership(0..5, 2);
-        let mut followers = create_followers([1, 2, 9]);
-        followers[2].peer.address = "2".to_owned();
-        assert_eq!(plan_enrollment(&current, true, &followers, &[]), None);
-        followers[2].peer.address = "3".to_owned();
-        assert_eq!(plan_enrollment(&current, false, &followers, &[]), None);
-        assert_eq!(
-            plan_enrollment(&current, true, &followers, &[])
-                .unwrap()
-                .voters[3],
-            followers[2].peer
-        );
+    pub fn is_live(&self, node_id: NodeId) -> bool {
+        node_id == self.primary.peer.node_id || self.find_follower(node_id).is_some()
     }
 
-    #[test]
-    fn removed_voter_returns_only_on_request() {
-        let (current, followers) = (create_membership(0..3, 1), create_followers([1, 2]));
-        let remove = |membership, name: &str| {
-            plan_command(
-                membership,
-                &AdminCommand::RemoveVoter(name.into()),
-                &followers,
-                &[],
-                false,
+    pub fn count_live_voters(&self, set: &VoterSet) -> usize {
+        set.list_peers()
+            .filter(|peer| self.is_live(peer.node_id))
+            .count()
+    }
+
+    /// Returns the first frame of the change from `current` to the voters of `next`, or `None` if the
+    /// live nodes could not give it a quorum.
+    pub fn begin_change(&self, current: &Membership, mut next: Membership) -> Option<Membership> {
+        self.admit_processes(&mut next.current);
+        record_former_voters(&mut next, &current.current);
+        (next.removed_ids).retain(|&node_id| !next.current.contains(node_id));
+        if has_same_quorums(&current.current, &next.current) {
+            // Such processes make no difference, and so cost no frame.
+            for voter in &mut next.current.voters {
+                voter.process_id = current.current.find_voter(voter.peer.node_id)?.process_id;
+            }
+            return Some(next);
+        }
+        next.previous = Some(current.current.clone());
+        is_quorum(&next, &self.list_participants()).then_some(next)
+    }
+
+    /// Names the live process, address and zone of each voter, unless the admitted process is live.
+    fn admit_processes(&self, set: &mut VoterSet) {
+        let live = (self.live.iter().map(|follower| &follower.voter)).chain([&self.primary]);
+        for voter in &mut set.voters {
+            let processes = (live.clone()).filter(|other| other.peer.node_id == voter.peer.node_id);
+            // A clone must not move its running original.
+            if let Some(process) = processes.max_by_key(|other| {
+                (
+                    other.process_id == voter.process_id,
+                    other.peer == voter.peer,
+                )
+            }) {
+                voter.clone_from(process);
+            }
+        }
+    }
+
+    /// Returns `current` with the voters that the live followers call for.
+    pub fn choose_voters(&self, current: &Membership) -> Membership {
+        let mut next = current.clone();
+        self.replace_voters(&mut next);
+        self.add_voters(&mut next);
+        self.remove_voters(&mut next);
+        self.raise_sync_follower_count(&mut next);
+        self.spread_zones(&mut next);
+        self.enroll_candidate(&mut next);
+        // The first voters join together, so that an early loss of one blocks no change.
+        let set = &next.current;
+        let is_insufficient = set.voters.len() <= set.sync_follower_count
+            && set.voters.len() > current.current.voters.len();
+        if is_insufficient {
+            current.clone()
+        } else {
+            next
+        }
+    }
+
+    /// Returns the followers that have caught up, offer to vote, and are no voters in `set`.
+    fn list_ready_followers(&self, set: &VoterSet) -> impl Iterator<Item = &FollowerProgress> {
+        (self.live.iter()).filter(|follower| {
+            follower.report.offers_vote && !set.contains(follower.voter.peer.node_id)
+        })
+    }
+
+    /// Returns the best further voter: one from a new zone, and else the most advanced one.
+    fn find_spare(&self, membership: &Membership) -> Option<Voter> {
+        let set = &membership.current;
+        let spares = self.list_ready_followers(set).filter(|follower| {
+            let peer = &follower.voter.peer;
+            !membership.removed_ids.contains(&peer.node_id)
+                && set.list_peers().all(|other| other.address != peer.address)
+        });
+        let get_rank = |follower: &&FollowerProgress| {
+            (
+                count_zone_peers(set, &follower.voter),
+                Reverse(follower.report.durable_lsn),
             )
         };
-        let reduced = remove(&current, "2").unwrap();
-        assert_eq!(plan_enrollment(&reduced, true, &followers, &[]), None);
-        assert!(
-            remove(&reduced, "1")
-                .unwrap_err()
-                .contains("only 0 voting followers")
-        );
-        assert!(
-            remove(&reduced, "0")
-                .unwrap_err()
-                .contains("is the primary")
-        );
-        assert_eq!(
-            plan_command(
-                &reduced,
-                &AdminCommand::AddVoter("2".into()),
-                &followers,
-                &[],
-                false
-            ),
-            Ok(current.clone())
-        );
+        spares
+            .min_by_key(get_rank)
+            .map(|follower| follower.voter.clone())
     }
+
+    /// Replaces each absent voter with a new node at its address, and each expired or unwilling one
+    /// with any spare.
+    fn replace_voters(&self, membership: &mut Membership) {
+        for index in 0..membership.current.voters.len() {
+            let peer = membership.current.voters[index].peer.clone();
+            let successor = (self.list_ready_followers(&membership.current))
+                .find(|follower| follower.voter.peer.address == peer.address)
+                .filter(|_| !self.is_live(peer.node_id))
+                .map(|follower| follower.voter.clone());
+            let voter = membership.current.voters.remove(index);
+            let spare = || {
+                self.find_spare(membership)
+                    .filter(|_| self.is_unusable(peer.node_id))
+            };
+            let voter = successor.or_else(spare).unwrap_or(voter);
+            membership.current.voters.insert(index, voter);
+        }
+    }
+
+    pub fn add_voters(&self, membership: &mut Membership) {
+        while membership.current.voters.len() < get_target_voter_count(membership)
+            && let Some(spare) = self.find_spare(membership)
+        {
+            membership.current.voters.push(spare);
+        }
+    }
+
+    fn is_unusable(&self, node_id: NodeId) -> bool {
+        let declines_vote =
+            (self.find_follower(node_id)).is_some_and(|follower| follower.report.declines_vote);
+        (declines_vote || self.expired_ids.contains(&node_id)) && Some(node_id) != self.candidate_id
+    }
+
+    /// Removes the unwilling voters that commits do not need. With asynchronous replication it also
+    /// removes the expired ones, for which a restart would wait.
+    fn remove_voters(&self, membership: &mut Membership) {
+        let set = &mut membership.current;
+        for node_id in Vec::from_iter(set.list_peers().map(|peer| peer.node_id)) {
+            let is_spare =
+                self.is_live(node_id) && self.count_live_voters(set) > set.sync_follower_count + 1;
+            if self.is_unusable(node_id) && (is_spare || !set.is_synchronous()) {
+                set.voters.retain(|voter| voter.peer.node_id != node_id);
+            }
+        }
+    }
+
+    /// Makes replication synchronous once three voters are live, unless the operator has opted out.
+    fn raise_sync_follower_count(&self, membership: &mut Membership) {
+        let set = &mut membership.current;
+        if membership.has_sync_opt_out
+            || set.is_synchronous()
+            || self.count_live_voters(set) < DEFAULT_VOTER_COUNT
+        {
+            return;
+        }
+        set.sync_follower_count = 1;
+        while set.voters.len() > DEFAULT_VOTER_COUNT && self.remove_weakest_voter(set) {}
+    }
+
+    /// Exchanges a voter that shares its zone for a spare from a zone without a voter.
+    fn spread_zones(&self, membership: &mut Membership) {
+        let spare = self.find_spare(membership);
+        let set = &mut membership.current;
+        let shares_zone = |voter: &Voter| count_zone_peers(set, voter) > 0;
+        if let Some(spare) = spare.filter(|spare| !shares_zone(spare))
+            && self.candidate_id.is_none()
+            && self.count_live_voters(set) == set.voters.len()
+            && set.voters.iter().any(shares_zone)
+            && self.remove_weakest_voter(set)
+        {
+            set.voters.push(spare);
+        }
+    }
+
+    fn enroll_candidate(&self, membership: &mut Membership) {
+        let target_count = get_target_voter_count(membership);
+        let set = &mut membership.current;
+        let candidate = (self.candidate_id.filter(|&node_id| !set.contains(node_id)))
+            .and_then(|node_id| self.find_follower(node_id));
+        if let Some(candidate) = candidate {
+            set.voters.push(candidate.voter.clone());
+            if set.voters.len() > target_count {
+                self.remove_weakest_voter(set);
+            }
+        }
+    }
+
+    /// Removes an absent voter, or else one that shares its zone, or else the last one. Returns
+    /// whether there was any besides the primary and the candidate.
+    fn remove_weakest_voter(&self, set: &mut VoterSet) -> bool {
+        let kept_ids = [Some(self.primary.peer.node_id), self.candidate_id];
+        let weakest = (set.voters.iter().enumerate())
+            .filter(|(_, voter)| !kept_ids.contains(&Some(voter.peer.node_id)))
+            .max_by_key(|(_, voter)| {
+                (
+                    !self.is_live(voter.peer.node_id),
+                    count_zone_peers(set, voter),
+                )
+            });
+        let index = weakest.map(|(index, _)| index);
+        index.map(|index| set.voters.remove(index)).is_some()
+    }
+}
+
+/// Returns how many other voters of `set` are in the zone of `voter`.
+fn count_zone_peers(set: &VoterSet, voter: &Voter) -> usize {
+    let is_zone_peer = |other: &&Voter| {
+        other.zone.is_some() && other.zone == voter.zone && other.peer.node_id != voter.peer.node_id
+    };
+    set.voters.iter().filter(is_zone_peer).count()
 }

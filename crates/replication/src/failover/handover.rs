@@ -11,7 +11,7 @@ use waybill_engine::{Database, DiskLevel};
 
 use super::campaign::MAX_STAGE_TIMEOUT;
 use super::disk_probe::DiskProbe;
-use super::quorum::{Standing, find_standing};
+use super::quorum::admits_processes;
 use super::survey::Survey;
 use super::sync_monitor::SyncMonitor;
 use super::tracker::FollowerProgress;
@@ -27,6 +27,8 @@ const MIN_TENURE_FACTOR: u32 = 10;
 pub(crate) enum ResignationCause {
     Shutdown,
     LowDisk,
+    /// It answers no write until it has a checkpoint past the damage.
+    LogDamage,
     SlowDisk,
 }
 
@@ -36,6 +38,8 @@ pub(super) struct Handover {
     started_at: Duration,
     pub sync_monitor: SyncMonitor,
     pub disk_probe: DiskProbe,
+    /// Since when a restart would halt at damaged log.
+    damaged_since: Option<Duration>,
     pause: Option<Pause>,
 }
 
@@ -47,7 +51,7 @@ struct Pause {
     resignation: Option<ResignationCause>,
 }
 
-/// The connected voters that have disk space.
+/// The connected voters that have disk space and an intact log.
 struct Successors {
     voters: Vec<FollowerProgress>,
     /// How many can elect one of themselves and commit without this node. At most `voters.len()`.
@@ -62,8 +66,17 @@ impl Handover {
             node,
             database,
             started_at: now,
+            damaged_since: None,
             pause: None,
         }
+    }
+
+    pub fn record_positions(&mut self, now: Duration) {
+        let durable_lsn = self.database.get_log().get_durable_position().lsn;
+        let appended_lsn = self.database.get_appended_position().lsn;
+        (self.sync_monitor).record_positions(now, appended_lsn, durable_lsn);
+        let is_damaged = self.database.has_required_log_damage();
+        self.damaged_since = is_damaged.then(|| self.damaged_since.unwrap_or(now));
     }
 
     pub fn is_paused(&self) -> bool {
@@ -96,11 +109,17 @@ impl Handover {
         now: Duration,
         survey: &mut Survey,
     ) -> Option<ResignationCause> {
-        let min_tenure = MIN_TENURE_FACTOR * self.node.options.timings.election_timeout;
-        let cause = if self.node.shared.lock().is_stopping {
+        let timeout = self.node.options.timings.election_timeout;
+        let min_tenure = MIN_TENURE_FACTOR * timeout;
+        let cause = if self.node.get_shared().is_stopping() {
             ResignationCause::Shutdown
         } else if self.database.get_disk_level() > DiskLevel::Normal {
             ResignationCause::LowDisk
+        } else if self
+            .damaged_since
+            .is_some_and(|since| now >= since + timeout)
+        {
+            ResignationCause::LogDamage
         } else if self.sync_monitor.is_slow() && now >= self.started_at + min_tenure {
             ResignationCause::SlowDisk
         } else {
@@ -118,7 +137,10 @@ impl Handover {
         successors: &Successors,
         survey: &mut Survey,
     ) -> bool {
-        let peers = successors.voters.iter().map(|voter| &voter.peer);
+        let peers = successors
+            .voters
+            .iter()
+            .map(|follower| &follower.voter.peer);
         if self.disk_probe.start_if_due(now) {
             tracing::warn!("syncs are slow; probing the disks of the other voters");
             let addresses = peers.clone().map(|peer| peer.address.clone());
@@ -164,7 +186,7 @@ impl NodeState {
     /// Announces that the process is about to stop. Returns whether this node will resign as the
     /// primary, for which it must keep serving its peers.
     pub fn start_handover(&self, now: Duration) -> bool {
-        self.shared.lock().is_stopping = true;
+        self.get_shared().announce_stop();
         self.event_signal.notify_one();
         self.find_successors(now).is_some()
     }
@@ -172,32 +194,30 @@ impl NodeState {
     /// Turns a primary into a follower that leaves the next election to the others.
     pub(crate) fn resign(&self, now: Duration) {
         let has_uncommitted_frames = (self.get_database()).is_some_and(|log| !is_drained(&log));
-        self.step_down(now);
-        let mut shared = self.shared.lock();
+        self.step_down(now, None);
         let timeout = self.options.timings.election_timeout;
-        shared.declines_role_until = now + MIN_TENURE_FACTOR * timeout;
         // As a supporter, it would make the candidate wait for those frames, and so for its disk.
-        if has_uncommitted_frames {
-            shared.abstains_until = now + timeout;
-        }
+        let abstains_until = now + timeout * u32::from(has_uncommitted_frames);
+        (self.get_shared()).decline_role(now + MIN_TENURE_FACTOR * timeout, abstains_until);
     }
 
     /// Returns `None` if they are too few, or this node is no synchronous primary.
     fn find_successors(&self, now: Duration) -> Option<Successors> {
-        let tracker = self.shared.lock().tracker.clone()?;
-        let memberships = self.get_memberships();
-        let membership = &memberships.last()?.membership;
-        // A successor would not know that the earlier voters can still promote another node.
-        if !membership.is_synchronous() || tracker.has_unsettled_asynchronous_change() {
+        let tracker = self.get_shared().get_tracker()?.clone();
+        let logged = self.get_membership()?;
+        let set = &logged.membership.current;
+        if !set.is_synchronous() || logged.membership.previous.is_some() {
             return None;
         }
-        let is_healthy_voter = |follower: &FollowerProgress| {
-            let standing = find_standing(membership, &follower.peer, follower.process);
-            matches!(standing, Some((_, Standing::Confirmed))) && !follower.report.is_disk_low
+        let is_healthy_voter = |FollowerProgress { voter, report, .. }: &FollowerProgress| {
+            (set.find_voter(voter.peer.node_id)).is_some_and(|logged| {
+                logged.process_id == voter.process_id || !admits_processes(set)
+            }) && !report.is_disk_low
+                && report.withheld_lsn.is_none()
         };
         let mut voters = tracker.list_live_followers(now, self.options.timings.election_timeout);
         voters.retain(is_healthy_voter);
-        let required_count = (membership.sync_follower_count + 1).max(membership.voters.len() / 2);
+        let required_count = (set.sync_follower_count + 1).max(set.voters.len() / 2 + 1);
         (voters.len() >= required_count).then_some(Successors {
             voters,
             required_count,

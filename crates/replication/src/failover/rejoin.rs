@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - Frames are removed only after a complete copy of them is durable in `DIR/diverged/`.
-//! - Frames that this node has applied are removed only if a promotion has jumped past their LSNs.
+//! - Frames that this node has applied are removed only if a promotion has accepted their loss.
 //! - Removing frames that were never committed changes no state, so reads continue meanwhile.
 
 use std::path::PathBuf;
@@ -43,9 +43,13 @@ fn find_fork<'a>(ours: &[Epoch], last_lsn: Lsn, theirs: &'a [Epoch]) -> (Lsn, &'
 }
 
 impl NodeState {
-    /// Saves and removes the frames that a log with `epochs` lacks. All appended frames must be
-    /// durable. After an error the node must exit.
-    pub(crate) fn rejoin_history(&self, epochs: &[Epoch]) -> Result<Rejoin, StorageError> {
+    /// Saves and removes the frames that a log with `epochs` lacks, whose last promotion with a
+    /// loss has `accepted_loss_term`. All appended frames must be durable. After an error the node must exit.
+    pub(crate) fn rejoin_history(
+        &self,
+        epochs: &[Epoch],
+        accepted_loss_term: u64,
+    ) -> Result<Rejoin, StorageError> {
         let (Some(database), Some(database_id)) =
             (self.get_database(), self.get_record().get_database_id())
         else {
@@ -56,12 +60,11 @@ impl NodeState {
         let Some(next_epoch) = new_epochs.first().filter(|_| fork_lsn < last.lsn) else {
             return Ok(Rejoin::Rewound);
         };
-        // The jump of a primary that restarts within its term accepts no loss of a follower's frames.
-        let has_jump = (epochs.chunk_by(|earlier, later| earlier.term == later.term))
-            .map(|term_epochs| &term_epochs[0])
-            .any(|epoch| new_epochs.contains(epoch) && epoch.first_lsn > epoch.previous_lsn + 1);
+        let is_loss_accepted = new_epochs
+            .iter()
+            .any(|epoch| epoch.term == accepted_loss_term);
         let has_committed_suffix = database.get_quorum_lsn() > fork_lsn;
-        if has_committed_suffix && !has_jump {
+        if has_committed_suffix && !is_loss_accepted {
             // A later primary can commit frames that it has inherited, and that this log lacks.
             if (epochs.iter()).all(|epoch| epoch.term < self.get_record().term) {
                 return Ok(Rejoin::OutdatedUpstream);
@@ -82,13 +85,11 @@ impl NodeState {
                 )));
             }
         };
-        self.report_saved_frames(fork_lsn, last.lsn, path);
+        tracing::warn!(fork_lsn, last_lsn = last.lsn, directory = %path.display(), "saved diverged frames");
+        self.incidents.lock().diverged_directory = Some(path);
         if let Some(fork) = fork.filter(|_| !has_committed_suffix) {
             database.discard_frames(fork)?;
-            let mut shared = self.shared.lock();
-            shared.recovered_lsn = shared.recovered_lsn.min(fork_lsn);
-            // A follower that was compared with the old frames must not get the new quorum LSN.
-            shared.stream_generation += 1;
+            self.get_shared().record_cut(fork_lsn);
             return Ok(Rejoin::Rewound);
         }
         let fork = fork.filter(|_| database.pin_checkpoint().position.lsn <= fork_lsn);
@@ -109,39 +110,6 @@ impl NodeState {
                 epoch_id: next_epoch.id,
             }
         })
-    }
-
-    /// Saves the frames that are not known to be committed, if there are any, and returns the
-    /// position before them. Those through one of `repaired_ends`, or through `repaired_lsn`, count as
-    /// committed. All appended frames must be durable.
-    pub(super) fn save_uncommitted_frames(
-        &self,
-        database: &Database,
-        repaired_ends: &[LogPosition],
-        repaired_lsn: Option<Lsn>,
-    ) -> Result<Option<LogPosition>, CursorError> {
-        let mut fork_lsn = database.get_quorum_lsn().max(repaired_lsn.unwrap_or(0));
-        let last = database.get_appended_position();
-        for &end in repaired_ends {
-            if (fork_lsn + 1..=last.lsn).contains(&end.lsn)
-                && database.get_log().find_position(end.lsn)? == Some(end)
-            {
-                fork_lsn = end.lsn;
-            }
-        }
-        let database_id = self.get_record().get_database_id();
-        let Some(database_id) = database_id.filter(|_| fork_lsn < last.lsn) else {
-            return Ok(None);
-        };
-        let path = self.save_suffix(database, database_id, fork_lsn, last)?;
-        self.report_saved_frames(fork_lsn, last.lsn, path);
-        let fork = database.get_log().find_position(fork_lsn)?;
-        fork.ok_or(CursorError::Truncated).map(Some)
-    }
-
-    fn report_saved_frames(&self, fork_lsn: Lsn, last_lsn: Lsn, path: PathBuf) {
-        tracing::warn!(fork_lsn, last_lsn, directory = %path.display(), "saved diverged frames");
-        self.shared.lock().diverged_directory = Some(path);
     }
 
     /// Copies the frames after `fork_lsn` to a directory that `waybill wal dump` can read.

@@ -5,8 +5,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::protocol::{Action, Channel, MemberState, Message, PROTOCOL_VERSIONS};
-use crate::{NodeId, NodeState, Role};
+use crate::protocol::{Action, Channel, MemberState, Message};
+use crate::{NodeId, NodeState, Peer};
 
 /// One message and its answer, on a connection of their own.
 pub struct Call {
@@ -52,10 +52,9 @@ impl NodeState {
     pub(crate) fn create_request(&self, action: Action) -> Option<Message> {
         let record = self.get_record();
         Some(Message::Request {
-            max_protocol_version: *PROTOCOL_VERSIONS.end(),
             database_id: record.get_database_id()?,
             sender: self.get_peer(),
-            primary_term: (record.role == Role::Primary).then_some(record.term),
+            primary_term: self.get_shared().get_tracker().map(|tracker| tracker.term),
             action,
         })
     }
@@ -64,6 +63,7 @@ impl NodeState {
 /// The current round of requests. Starting a round discards the answers of the previous one.
 pub(crate) struct Survey {
     node: Arc<NodeState>,
+    created_at: Duration,
     started_at: Duration,
     /// The calls of the current round have the numbers from this one on.
     first_call_number: u64,
@@ -76,6 +76,8 @@ pub(crate) struct Survey {
     latencies: BTreeMap<String, Latency>,
     /// Why the last call to each address of the current round has failed.
     errors: BTreeMap<String, String>,
+    /// The addresses whose hosts have answered or refused a call of the current round.
+    reached_addresses: BTreeSet<String>,
     /// The address of a process that is exiting, until a call to it has ended.
     exiting_address: Option<String>,
 }
@@ -83,7 +85,6 @@ pub(crate) struct Survey {
 pub(crate) struct StartedCall {
     pub address: String,
     pub started_at: Duration,
-    pub confirms_position: bool,
     is_description: bool,
 }
 
@@ -95,14 +96,14 @@ struct Latency {
     action: Duration,
     answered_at: Duration,
     node_id: Option<NodeId>,
-    /// See [`MemberState::is_empty`].
-    is_empty: bool,
 }
 
 impl Survey {
-    pub fn new(node: Arc<NodeState>) -> Self {
+    pub fn new(node: Arc<NodeState>, now: Duration) -> Self {
         Self {
             node,
+            created_at: now,
+            reached_addresses: BTreeSet::new(),
             started_at: Duration::ZERO,
             first_call_number: 0,
             next_call_number: 0,
@@ -120,9 +121,9 @@ impl Survey {
         addresses.remove(&self.node.options.advertise_address);
         (self.started_at, self.first_call_number) = (now, self.next_call_number);
         self.answers.clear();
+        self.reached_addresses.clear();
         self.errors.retain(|address, _| addresses.contains(address));
         let is_description = matches!(action, Action::Describe);
-        let confirms_position = matches!(action, Action::ConfirmPosition(_));
         let Some(request) = self.node.create_request(action) else {
             return;
         };
@@ -132,7 +133,6 @@ impl Survey {
             let call = StartedCall {
                 address,
                 started_at: now,
-                confirms_position,
                 is_description,
             };
             self.unfinished.insert(self.next_call_number, call);
@@ -160,6 +160,10 @@ impl Survey {
         let call = (self.unfinished.remove(&call_number)).expect("a call finishes once");
         self.exiting_address
             .take_if(|address| *address == call.address);
+        let is_refusal = |error: &io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
+        if call_number >= self.first_call_number && result.as_ref().err().is_none_or(is_refusal) {
+            self.reached_addresses.insert(call.address.clone());
+        }
         let error = match result {
             Ok(Message::Response(state)) => {
                 self.errors.remove(&call.address);
@@ -184,35 +188,41 @@ impl Survey {
     ) {
         let latency = self.latencies.entry(call.address.clone()).or_default();
         (latency.answered_at, latency.node_id) = (now, Some(state.peer.node_id));
-        latency.is_empty = state.is_empty();
         if call.is_description {
             latency.description = now.saturating_sub(call.started_at);
         } else {
             latency.action = now.saturating_sub(call.started_at);
         }
         // Several addresses can lead to one process, and an old one to this process.
-        let process_id = state.process.id;
-        let is_new = process_id != self.node.process.id
-            && (self.answers.iter()).all(|other| other.process.id != process_id);
+        let process_id = state.process_id;
+        let is_new = process_id != self.node.process_id
+            && (self.answers.iter()).all(|other| other.process_id != process_id);
         if call_number >= self.first_call_number && is_new {
             self.answers.push(state.clone());
         }
     }
 
-    /// Returns `addresses` as a list, each with the error of its last call.
-    pub fn describe_addresses(&self, addresses: &[&str]) -> String {
-        if addresses.is_empty() {
+    /// Returns the addresses of `peers` as a list, each with the error of its last call.
+    pub fn describe_addresses(&self, peers: &[Peer]) -> String {
+        if peers.is_empty() {
             return "none".to_owned();
         }
-        let describe = |address: &&str| match self.errors.get(*address) {
+        let describe = |Peer { address, .. }: &Peer| match self.errors.get(address) {
             Some(error) => format!("{address} ({error})"),
-            None => (*address).to_owned(),
+            None => address.clone(),
         };
-        addresses
-            .iter()
-            .map(describe)
-            .collect::<Vec<_>>()
-            .join(", ")
+        peers.iter().map(describe).collect::<Vec<_>>().join(", ")
+    }
+
+    /// Returns when the node finished its recovery, and so began to ask others.
+    pub fn get_creation_time(&self) -> Duration {
+        self.created_at
+    }
+
+    /// Returns whether the host at `address` has answered or refused the call of the current round.
+    /// Any other error can arise on this host or on the way.
+    pub fn has_reached_host(&self, address: &str) -> bool {
+        self.reached_addresses.contains(address)
     }
 
     /// Returns the node that has answered the last finished call to `address`.
@@ -220,19 +230,9 @@ impl Survey {
         self.latencies.get(address)?.node_id
     }
 
-    /// Returns whether a node without a database has answered the last finished call to `address`.
-    pub fn has_empty_node(&self, address: &str) -> bool {
-        (self.latencies.get(address)).is_some_and(|latency| latency.is_empty)
-    }
-
     /// Returns whether the last finished call to `address` has failed.
     pub fn has_failed(&self, address: &str) -> bool {
         self.errors.contains_key(address)
-    }
-
-    /// Returns whether the current round has an unfinished call to `address`.
-    pub fn is_calling(&self, address: &str) -> bool {
-        (self.list_unfinished_calls()).any(|call| call.address == address)
     }
 
     pub fn get_answers(&self) -> &[MemberState] {

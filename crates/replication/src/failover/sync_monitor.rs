@@ -11,13 +11,17 @@ const MIN_SLOW_SYNC_COUNT: usize = 3;
 /// A sync hangs after this many election timeouts.
 const HANG_TIMEOUT_FACTOR: u32 = 4;
 
-/// A sync is slow if it takes a heartbeat interval.
+/// A sync is slow if it takes a heartbeat interval during which the process has run.
 pub(super) struct SyncMonitor {
     timings: ReplicationTimings,
     observed_at: Duration,
+    /// When the caller has asked to run next.
+    expected_at: Duration,
     durable_lsn: Lsn,
     /// Since when frames have been waiting without an advance of `durable_lsn`.
     sync_started_at: Option<Duration>,
+    /// The end of the last time in which the process did not run when it should have.
+    resumed_at: Duration,
     /// The time in slow syncs, less all other time. Never negative.
     excess_time: Duration,
     /// The slow syncs since `excess_time` was zero.
@@ -29,6 +33,8 @@ impl SyncMonitor {
         Self {
             timings,
             observed_at: Duration::ZERO,
+            expected_at: Duration::MAX,
+            resumed_at: Duration::ZERO,
             durable_lsn: 0,
             sync_started_at: None,
             excess_time: Duration::ZERO,
@@ -36,10 +42,21 @@ impl SyncMonitor {
         }
     }
 
+    /// Announces that the positions are recorded again at `time` at the latest.
+    pub fn expect_observation(&mut self, time: Duration) {
+        self.expected_at = time;
+    }
+
     pub fn record_positions(&mut self, now: Duration, appended_lsn: Lsn, durable_lsn: Lsn) {
+        // A CPU quota or a busy host stops the threads of the log too, which says nothing of the disk.
+        let delay = now.saturating_sub(std::mem::replace(&mut self.expected_at, Duration::MAX));
+        if delay >= self.timings.heartbeat_interval / 2 {
+            self.resumed_at = now;
+            self.reduce_excess_time(delay);
+        }
         let has_advanced = durable_lsn != self.durable_lsn;
         if let Some(start_time) = self.sync_started_at.take_if(|_| has_advanced) {
-            self.record_sync(now - start_time);
+            self.record_sync(now - start_time.max(self.resumed_at));
         } else if self.sync_started_at.is_none() {
             self.reduce_excess_time(now - self.observed_at);
         }
@@ -74,7 +91,9 @@ impl SyncMonitor {
     }
 
     fn get_sync_time(&self) -> Duration {
-        (self.sync_started_at).map_or(Duration::ZERO, |time| self.observed_at - time)
+        (self.sync_started_at).map_or(Duration::ZERO, |time| {
+            self.observed_at - time.max(self.resumed_at)
+        })
     }
 
     fn record_sync(&mut self, sync_time: Duration) {
@@ -119,6 +138,18 @@ mod tests {
         assert_eq!(find_detection_time_ms(&[90, 5, 5]), Some(1050));
         assert_eq!(find_detection_time_ms(&[1000]), Some(1500));
         assert_eq!(find_detection_time_ms(&[9000]), Some(1500));
+    }
+
+    #[test]
+    fn ignores_syncs_during_which_the_process_was_throttled() {
+        let mut monitor = SyncMonitor::new(ReplicationTimings::default());
+        // The process runs for 10 of each 100 ms, and a sync takes 30 ms of that.
+        for now_ms in (0..60_000).filter(|now_ms| now_ms % 100 < 10) {
+            let (now, durable_lsn) = (Duration::from_millis(now_ms), now_ms / 300);
+            monitor.record_positions(now, durable_lsn + 1, durable_lsn);
+            assert!(!monitor.is_slow(), "at {now:?}");
+            monitor.expect_observation(now + Duration::from_millis(1));
+        }
     }
 
     #[test]

@@ -1,24 +1,26 @@
-//! Turns the reports of followers into the quorum LSN of a primary, and into its lag.
+//! Turns the reports of followers into the commit LSN of a primary, and into its lag.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use waybill_engine::{Database, LoggedMembership, Membership, NodeId, Peer};
+use waybill_engine::{Database, LoggedMembership, Membership, NodeId, Peer, Voter};
 use waybill_wal::Lsn;
 
-use super::lease::Lease;
-use super::quorum::{Standing, find_quorum_value, find_replicated_lsn, find_standing};
-use crate::protocol::{Process, Report, Timestamp};
+use super::quorum::{Participant, count_voters, find_reached_value, is_quorum, names_followers};
+use crate::protocol::{Report, Timestamp};
+
+/// Bounds what peers can make the primary remember.
+const MAX_APPLICANT_COUNT: usize = 128;
 
 /// What the primary of one epoch knows about its followers. Shared by its senders.
 pub(crate) struct QuorumTracker {
     pub term: u64,
     /// The LSN of the epoch frame.
     pub first_lsn: Lsn,
-    peer: Peer,
-    process: Process,
+    primary: Participant,
     database: Arc<Database>,
     stalled_at: Mutex<Duration>,
     /// `None` once the epoch has ended.
@@ -26,30 +28,29 @@ pub(crate) struct QuorumTracker {
 }
 
 struct Progress {
+    logged: Arc<LoggedMembership>,
     /// By the id of their [`Sender`](crate::Sender).
     followers: BTreeMap<u64, FollowerProgress>,
-    /// When the last heartbeat was sent that a committing set of voters has answered.
+    /// When the last heartbeat was sent that a quorum has answered.
     confirmed_at: Option<Timestamp>,
-    lease: Lease,
-    /// The frame that ended asynchronous replication, until no voters that lack it can be promoted.
-    /// They would not know that this primary must be left unable to commit.
-    first_synchronous_lsn: Option<Lsn>,
-    /// The voters of earlier memberships that the operator has declared lost.
-    lost_ids: Vec<NodeId>,
-    /// The absent followers that a lost majority of the voters may have promoted.
-    possible_successors: Vec<Peer>,
-    /// Whether a follower has connected, left, changed its offer to vote or stored another
-    /// follower set since the last refresh.
-    has_follower_changed: bool,
+    /// The epoch frame or the last frame that has changed the quorums, until it has a quorum.
+    pending_lsn: Option<Lsn>,
+    /// The members that no earlier member has stored yet, and the LSN of the frame that names each.
+    /// An old disk of the primary would not learn of them, so they get no frames.
+    unannounced: BTreeMap<NodeId, Lsn>,
+    /// The followers that wait to be named, since the last refresh.
+    applicants: BTreeMap<NodeId, Peer>,
+    /// Whether something has happened since the last refresh that may call for another membership.
+    needs_review: bool,
 }
 
 /// The last report on one connection.
 #[derive(Clone)]
 pub(crate) struct FollowerProgress {
-    pub peer: Peer,
-    pub process: Process,
+    /// The follower, as it would be a voter.
+    pub voter: Voter,
     pub report: Report,
-    pub received_at: Duration,
+    received_at: Duration,
     /// When the first report arrived.
     connected_at: Duration,
 }
@@ -59,41 +60,40 @@ pub(crate) struct FollowerProgress {
 pub(crate) enum ReportEffect {
     None,
     /// The membership may have to change.
-    FollowerChanged,
+    Review,
     /// The follower must give up its node id, which another running process has too.
     DuplicateNodeId,
 }
 
+pub(super) fn get_participant(voter: &Voter) -> Participant {
+    let process_id = voter.process_id.expect("a running node has a process id");
+    (voter.peer.node_id, process_id)
+}
+
 impl QuorumTracker {
-    /// Creates the tracker of `process`, which has logged its epoch frame at `first_lsn`. See
-    /// [`Lease::new`] for `voter_sets`.
-    pub fn new(
-        database: Arc<Database>,
-        (peer, process): (Peer, Process),
-        term: u64,
-        first_lsn: Lsn,
-        voter_sets: &[Vec<Peer>],
-    ) -> Self {
-        let memberships = database.get_memberships();
-        let newest = (memberships.last()).expect("the epoch frame holds a membership");
+    /// Creates the tracker of `primary`, which has logged its epoch frame at `first_lsn`.
+    pub fn new(database: Arc<Database>, primary: Voter, term: u64, first_lsn: Lsn) -> Self {
         let progress = Progress {
+            logged: (database.get_membership()).expect("the epoch frame holds a membership"),
             followers: BTreeMap::new(),
             confirmed_at: None,
-            lease: Lease::new(&newest.membership, first_lsn, voter_sets),
-            first_synchronous_lsn: None,
-            lost_ids: Vec::new(),
-            possible_successors: Vec::new(),
-            has_follower_changed: false,
+            pending_lsn: Some(first_lsn),
+            unannounced: BTreeMap::new(),
+            applicants: BTreeMap::new(),
+            needs_review: false,
         };
         Self {
             term,
             first_lsn,
-            peer,
-            process,
+            primary: get_participant(&primary),
             database,
             stalled_at: Mutex::new(Duration::MAX),
             progress: Mutex::new(Some(progress)),
         }
+    }
+
+    fn with_progress<T>(&self, action: impl FnOnce(&mut Progress) -> T) -> Option<T> {
+        self.progress.lock().as_mut().map(action)
     }
 
     /// Takes a report from a follower that this epoch has accepted on the connection `sender_id`.
@@ -101,206 +101,139 @@ impl QuorumTracker {
         &self,
         now: Duration,
         sender_id: u64,
-        (peer, process): (&Peer, Process),
+        voter: &Voter,
         report: Report,
     ) -> ReportEffect {
-        let Some(progress) = &mut *self.progress.lock() else {
-            return ReportEffect::None;
-        };
-        let mut has_changed = false;
-        let follower = progress.followers.entry(sender_id).or_insert_with(|| {
-            has_changed = true;
-            // A primary that is declared current holds each commit, so no old disk can hide one
-            // from the followers with which it starts.
-            let is_trusted = process.is_trusted
-                || (self.process.is_trusted && self.database.get_quorum_lsn() < self.first_lsn);
-            FollowerProgress {
-                peer: peer.clone(),
-                process: Process {
-                    is_trusted,
-                    ..process
-                },
-                report,
-                received_at: now,
-                connected_at: now,
+        let effect = self.with_progress(|progress| {
+            let mut has_changed = false;
+            let follower = progress.followers.entry(sender_id).or_insert_with(|| {
+                has_changed = true;
+                FollowerProgress {
+                    voter: voter.clone(),
+                    report,
+                    received_at: now,
+                    connected_at: now,
+                }
+            });
+            has_changed |= follower.report.offers_vote != report.offers_vote;
+            (follower.report, follower.received_at) = (report, now);
+            if progress.is_announced(voter.peer.node_id) {
+                (progress.unannounced).retain(|_, lsn| Some(*lsn) > report.members_lsn);
+            }
+            let pending_lsn = progress.pending_lsn;
+            self.advance_quorum(now, progress);
+            has_changed |= pending_lsn != progress.pending_lsn;
+            progress.needs_review |= has_changed;
+            match progress.is_duplicate(sender_id) {
+                true => ReportEffect::DuplicateNodeId,
+                false if has_changed => ReportEffect::Review,
+                false => ReportEffect::None,
             }
         });
-        has_changed |= follower.report.offers_vote != report.offers_vote
-            || follower.report.followers_version != report.followers_version;
-        follower.report = report;
-        follower.received_at = now;
-        if let Some(time) = report.heartbeat_time {
-            (progress.lease).record_answer(peer.node_id, time, report.durable_lsn);
-        }
-        progress.has_follower_changed |= has_changed;
-        self.advance_quorum(now, progress);
-        if self.is_duplicate(sender_id, progress) {
-            ReportEffect::DuplicateNodeId
-        } else if has_changed {
-            ReportEffect::FollowerChanged
-        } else {
-            ReportEffect::None
-        }
-    }
-
-    /// Records that `node_id` was in no later term when it answered a request sent at `sent_at`.
-    /// Its log ended at `lsn`.
-    pub fn record_answer(&self, node_id: NodeId, sent_at: Duration, lsn: Lsn) {
-        if let Some(progress) = &mut *self.progress.lock() {
-            progress.lease.record_answer(node_id, sent_at.into(), lsn);
-            (progress.possible_successors).retain(|peer| peer.node_id != node_id);
-        }
+        effect.unwrap_or(ReportEffect::None)
     }
 
     /// Forgets the follower whose connection `sender_id` has ended.
     pub fn remove_follower(&self, sender_id: u64) {
-        if let Some(progress) = &mut *self.progress.lock() {
-            progress.has_follower_changed |= progress.followers.remove(&sender_id).is_some();
-        }
+        self.with_progress(|progress| {
+            progress.needs_review |= progress.followers.remove(&sender_id).is_some();
+        });
     }
 
-    /// Lets commits do without `node_ids`, which the newest membership has removed as lost. If a majority
-    /// is then lost, the lease waits for `absent_followers` instead.
-    pub fn record_lost_voters(&self, node_ids: &[NodeId], absent_followers: Vec<Peer>) {
-        if let Some(progress) = &mut *self.progress.lock() {
-            progress.lost_ids.extend(node_ids);
-            if self.needs_lease(progress) && progress.lease.has_lost_majority(&progress.lost_ids) {
-                progress.possible_successors = absent_followers;
+    /// Decides whether `follower`, which holds the log through `lsn`, may get further frames. If not,
+    /// it is named in the next membership, and this returns the members of which one must store that.
+    pub fn admit_follower(&self, follower: &Peer, lsn: Lsn) -> Result<(), Vec<Peer>> {
+        let result = self.with_progress(|progress| {
+            // It has got the frame that names it from an earlier member.
+            (progress.unannounced)
+                .retain(|&id, named_lsn| id != follower.node_id || *named_lsn > lsn);
+            if progress.may_receive(follower.node_id) {
+                return Ok(());
             }
-            (progress.possible_successors)
-                .retain(|peer| !progress.lost_ids.contains(&peer.node_id));
-            progress.lease.remove_lost_voters(&progress.lost_ids);
-        }
-    }
-
-    /// Stops waiting for the possible successors among `node_ids`, which follow this primary.
-    pub fn remove_possible_successors(&self, node_ids: &[NodeId]) {
-        if let Some(progress) = &mut *self.progress.lock() {
-            (progress.possible_successors).retain(|peer| !node_ids.contains(&peer.node_id));
-        }
-    }
-
-    /// Returns the followers for which the lease waits in place of lost voters.
-    pub fn list_possible_successors(&self) -> Vec<Peer> {
-        (self.progress.lock().as_ref())
-            .map_or_else(Vec::new, |progress| progress.possible_successors.clone())
-    }
-
-    /// Records that the epoch frame ends asynchronous replication.
-    pub fn record_first_synchronous_epoch(&self) {
-        if let Some(progress) = &mut *self.progress.lock() {
-            progress.first_synchronous_lsn = Some(self.first_lsn);
-        }
-    }
-
-    /// Logs `membership`, and returns its LSN.
-    pub fn log_membership(&self, membership: &Membership) -> Lsn {
-        // Held meanwhile, so that no lag is computed from fewer voters than the log names.
-        let mut progress = self.progress.lock();
-        let was_synchronous = self.database.is_synchronous();
-        let needs_lease = (progress.as_ref()).is_some_and(|progress| self.needs_lease(progress));
-        let lsn = self.database.append_membership(membership);
-        if let Some(progress) = &mut *progress {
-            if !was_synchronous {
-                progress.first_synchronous_lsn = membership.is_synchronous().then_some(lsn);
+            if progress.applicants.len() < MAX_APPLICANT_COUNT {
+                (progress.applicants).insert(follower.node_id, follower.clone());
+                progress.needs_review |= !progress.unannounced.contains_key(&follower.node_id);
             }
-            progress.lease.change_voters(membership, lsn);
-            (progress.lost_ids).retain(|&node_id| membership.find_voter(node_id).is_none());
-            match needs_lease {
-                true => progress.lease.remove_lost_voters(&progress.lost_ids),
-                false => progress.lease.clear_changes(),
+            Err(progress.list_announced().cloned().collect())
+        });
+        result.unwrap_or(Ok(()))
+    }
+
+    /// Returns whether the follower `node_id` may get the frames that were read before this call.
+    pub fn may_receive(&self, node_id: NodeId) -> bool {
+        (self.with_progress(|progress| progress.may_receive(node_id))).unwrap_or(true)
+    }
+
+    /// Returns whether an old disk of the primary would learn of the member `node_id`.
+    pub fn is_announced(&self, node_id: NodeId) -> bool {
+        (self.with_progress(|progress| progress.is_announced(node_id))).unwrap_or(false)
+    }
+
+    /// Logs `membership`, and returns its frame. Only one change of the quorums may be pending.
+    pub fn log_membership(
+        &self,
+        membership: &Membership,
+        changes_quorums: bool,
+    ) -> Arc<LoggedMembership> {
+        let logged = self.with_progress(|progress| {
+            assert!(
+                progress
+                    .pending_lsn
+                    .is_none_or(|lsn| lsn > self.first_lsn && !changes_quorums),
+                "the frame at LSN {:?} has no quorum",
+                progress.pending_lsn
+            );
+            assert!(
+                membership.current.contains(self.primary.0),
+                "the primary must stay a voter"
+            );
+            let lsn = self.database.append_membership(membership);
+            let logged = self
+                .database
+                .get_membership()
+                .expect("a membership is appended");
+            let earlier = std::mem::replace(&mut progress.logged, logged.clone());
+            let is_member = |membership: &Membership, node_id| {
+                membership
+                    .list_members()
+                    .any(|peer| peer.node_id == node_id)
+            };
+            let member_ids = membership.list_members().map(|peer| peer.node_id);
+            let new_ids = member_ids.filter(|&node_id| !is_member(&earlier.membership, node_id));
+            progress
+                .unannounced
+                .extend(new_ids.map(|node_id| (node_id, lsn)));
+            (progress.unannounced).retain(|&node_id, _| is_member(membership, node_id));
+            if !names_followers(membership) || progress.list_announced().next().is_none() {
+                progress.unannounced.clear();
             }
-            // Otherwise the lag would be unknown until the next report of a new voter.
-            for FollowerProgress { peer, report, .. } in progress.followers.values() {
-                if let Some(time) = report.heartbeat_time {
-                    (progress.lease).record_answer(peer.node_id, time, report.durable_lsn);
-                }
+            if changes_quorums {
+                progress.pending_lsn = Some(lsn);
             }
-        }
-        lsn
+            logged
+        });
+        logged.expect("the epoch has not ended")
     }
 
-    /// Returns whether no set of voters that lacks the last membership can promote a node.
-    pub fn is_membership_committed(&self) -> bool {
-        if self.database.is_synchronous() {
-            let memberships = self.database.get_memberships();
-            (memberships.last()).is_some_and(|last| last.lsn <= self.database.get_quorum_lsn())
-                && !self.has_unsettled_rise()
-        } else {
-            (self.progress.lock().as_ref()).is_some_and(|progress| progress.lease.is_settled())
-        }
+    /// Returns the epoch frame or the last change of the quorums, while it has no quorum.
+    pub fn get_pending_lsn(&self) -> Option<Lsn> {
+        self.with_progress(|progress| progress.pending_lsn)?
     }
 
-    /// Returns whether voters that know only an earlier, asynchronous membership can promote a node.
-    pub fn has_unsettled_asynchronous_change(&self) -> bool {
-        if !self.database.is_synchronous() {
-            return !self.is_membership_committed();
-        }
-        self.has_unsettled_rise()
+    /// Returns whether something has happened that [`Self::refresh_followers`] has not returned yet.
+    pub fn needs_review(&self) -> bool {
+        (self.with_progress(|progress| progress.needs_review)).unwrap_or(false)
     }
 
-    /// See [`Lease::allows_disjoint_majorities`].
-    pub fn allows_disjoint_majorities(&self, membership: &Membership) -> bool {
-        (self.progress.lock().as_ref()).is_some_and(|progress| {
-            self.needs_lease(progress) && progress.lease.allows_disjoint_majorities(membership)
-        })
-    }
-
-    /// Returns whether commits wait until half of the voting followers hold a rise of k from 0.
-    pub fn has_pending_rise(&self) -> bool {
-        (self.progress.lock().as_ref())
-            .is_some_and(|progress| progress.first_synchronous_lsn.is_some())
-    }
-
-    /// Returns whether a rise of k from 0 and a change of voters are both pending.
-    fn has_unsettled_rise(&self) -> bool {
-        (self.progress.lock().as_ref()).is_some_and(|progress| {
-            progress.first_synchronous_lsn.is_some() && !progress.lease.is_settled()
-        })
-    }
-
-    /// Returns whether some voters may know only an asynchronous membership.
-    fn needs_lease(&self, progress: &Progress) -> bool {
-        progress.first_synchronous_lsn.is_some() || !self.database.is_synchronous()
-    }
-
-    /// Returns the sets of voters that the lease of the next epoch in this term must cover.
-    pub fn list_voter_sets(&self) -> Vec<Vec<Peer>> {
-        let progress = self.progress.lock();
-        (progress
-            .iter()
-            .filter(|progress| self.needs_lease(progress)))
-        .flat_map(|progress| progress.lease.list_voter_sets().cloned())
-        .collect()
-    }
-
-    /// Returns the earlier voters that have been silent for `timeout`, and keep a change unsettled.
-    pub fn list_blocking_voters(&self, now: Duration, timeout: Duration) -> Vec<Peer> {
-        let (progress, min_time) = (self.progress.lock(), now.saturating_sub(timeout));
-        let Some(progress) = &*progress else {
-            return Vec::new();
-        };
-        let mut voters = progress.lease.list_blocking_voters(min_time.into());
-        voters.retain(|voter| !progress.lost_ids.contains(&voter.node_id));
-        voters
-    }
-
-    /// Returns whether a follower has changed since the last refresh.
-    pub fn has_follower_changed(&self) -> bool {
-        (self.progress.lock().as_ref()).is_some_and(|progress| progress.has_follower_changed)
-    }
-
-    /// Recomputes the quorum LSN, and returns [`Self::list_live_followers`].
-    pub fn refresh_followers(&self, now: Duration, timeout: Duration) -> Vec<FollowerProgress> {
-        if let Some(progress) = &mut *self.progress.lock() {
-            // The membership, or the primary's own log, may have changed since the last report.
+    /// Recomputes the commit LSN, because the membership or the primary's own log may have changed.
+    /// Returns the followers that wait to be named.
+    pub fn refresh_followers(&self, now: Duration) -> Vec<Peer> {
+        let applicants = self.with_progress(|progress| {
             self.advance_quorum(now, progress);
-            progress.has_follower_changed = false;
-            if !self.needs_lease(progress) {
-                progress.lease.clear_changes();
-            }
-        }
-        self.list_live_followers(now, timeout)
+            progress.needs_review = false;
+            std::mem::take(&mut progress.applicants)
+        });
+        applicants.unwrap_or_default().into_values().collect()
     }
 
     /// Returns the connected followers that have reported within `timeout`.
@@ -311,20 +244,14 @@ impl QuorumTracker {
         live.cloned().collect()
     }
 
-    /// Returns the latest time at which no later primary can have acknowledged a commit. The
-    /// monotonic clock may have stood still before `clock_running_since`.
-    pub fn get_confirmed_time(
-        &self,
-        now: Duration,
-        clock_running_since: Option<Duration>,
-    ) -> Option<Timestamp> {
-        let progress = self.progress.lock();
-        let progress = progress.as_ref()?;
-        if self.database.is_synchronous() || !progress.possible_successors.is_empty() {
+    /// Returns the latest time at which no later primary can have acknowledged a commit.
+    pub fn get_confirmed_time(&self, now: Duration) -> Option<Timestamp> {
+        self.with_progress(|progress| {
+            if is_quorum(&progress.logged.membership, &[self.primary]) {
+                progress.confirmed_at = progress.confirmed_at.max(Some(now.into()));
+            }
             progress.confirmed_at
-        } else {
-            (progress.lease.get_confirmed_time(now, clock_running_since)).max(progress.confirmed_at)
-        }
+        })?
     }
 
     /// Sets the time from which the primary's disk counts as stalled. The supervisor keeps moving
@@ -333,19 +260,23 @@ impl QuorumTracker {
         *self.stalled_at.lock() = time;
     }
 
-    /// Returns whether the primary can sync, and a committing set has answered within `timeout`.
+    /// Returns whether the primary commits alone, or can sync and has heard from a quorum within
+    /// `timeout`.
     pub fn has_quorum(&self, now: Duration, timeout: Duration) -> bool {
         let is_recent = |time: Timestamp| time.get_age(now) < timeout;
         !self.database.is_synchronous()
             || (now < *self.stalled_at.lock()
-                && self.get_confirmed_time(now, None).is_some_and(is_recent))
+                && self.get_confirmed_time(now).is_some_and(is_recent))
     }
 
-    /// Returns whether commits wait for the syncs of `node_id`.
+    /// Returns whether a frame waits for the syncs of `node_id`.
     pub fn awaits_follower(&self, node_id: NodeId) -> bool {
-        let memberships = self.database.get_memberships();
-        self.database.is_synchronous()
-            && (memberships.iter()).any(|logged| logged.membership.find_voter(node_id).is_some())
+        let is_awaited = self.with_progress(|progress| {
+            let membership = &progress.logged.membership;
+            (membership.is_synchronous() || progress.pending_lsn.is_some())
+                && membership.has_vote(node_id)
+        });
+        is_awaited.unwrap_or(false)
     }
 
     /// Ignores all later reports.
@@ -353,104 +284,97 @@ impl QuorumTracker {
         *self.progress.lock() = None;
     }
 
-    /// Returns whether another process with the node id of `sender_id` has the better claim to it,
-    /// and has run since this one connected. The connection of an ended process can stay open.
-    fn is_duplicate(&self, sender_id: u64, progress: &Progress) -> bool {
-        let follower = &progress.followers[&sender_id];
-        let mut others = progress.followers.values().filter(|other| {
-            other.peer.node_id == follower.peer.node_id
-                && other.process.id != follower.process.id
-                && other.report.heartbeat_time > Some(follower.connected_at.into())
-        });
-        others.any(|other| {
-            // Until a change is committed, it may need either process.
-            let [LoggedMembership { membership, .. }] = &self.database.get_memberships()[..] else {
-                return false;
-            };
-            let get_claim = |claimant: &FollowerProgress| {
-                let standing = find_standing(membership, &claimant.peer, claimant.process);
-                (
-                    standing.is_some_and(|(_, standing)| standing == Standing::Confirmed),
-                    membership.voters.contains(&claimant.peer),
-                    std::cmp::Reverse((claimant.connected_at, claimant.process.id)),
-                )
-            };
-            get_claim(other) > get_claim(follower)
-        })
-    }
-
     fn advance_quorum(&self, now: Duration, progress: &mut Progress) {
-        let is_synchronous = self.database.is_synchronous();
-        (progress.first_synchronous_lsn)
-            .take_if(|lsn| !is_synchronous || progress.lease.has_reached(*lsn));
-        if !is_synchronous {
+        let logged = progress.logged.clone();
+        let membership = &logged.membership;
+        let has_quorum = |participants: &[Participant]| is_quorum(membership, participants);
+        let times = self.list_values(progress, now.into(), |report| report.heartbeat_time);
+        progress.confirmed_at = (progress.confirmed_at).max(find_reached_value(times, has_quorum));
+        if !membership.is_synchronous() && progress.pending_lsn.is_none() {
             return;
         }
-        // Read before the memberships, which then include all that are logged up to this LSN.
-        let durable_lsn = self.database.get_log().get_durable_position().lsn;
-        let memberships = self.database.get_memberships();
-        // A pending rise of k lets only its reversal commit, and that bounds no lag.
-        let has_pending_rise = progress.first_synchronous_lsn.is_some();
-        if has_pending_rise
-            && (memberships.last()).is_some_and(|last| last.membership.is_synchronous())
-        {
-            return;
-        }
-        let mut lsn = self.find_reported_value(&memberships, progress, durable_lsn, |report| {
-            Some((report.withheld_lsn.unwrap_or(report.durable_lsn)).min(durable_lsn))
+        let own_lsn = self.database.get_log().get_durable_position().lsn;
+        let lsns = self.list_values(progress, own_lsn, |report| {
+            Some(report.withheld_lsn.unwrap_or(report.durable_lsn))
         });
-        let followers = progress.followers.values();
-        if (followers.clone()).any(|follower| follower.report.withheld_lsn.is_some()) {
-            let copies = followers.map(|other| (other.peer.node_id, other.report.durable_lsn));
-            let copies = copies.chain([(self.peer.node_id, durable_lsn)]);
-            lsn = lsn.min(find_replicated_lsn(&memberships, copies));
-        }
+        let quorum_lsn = find_reached_value(lsns, has_quorum).min(Some(own_lsn));
+        progress.pending_lsn.take_if(|lsn| Some(*lsn) <= quorum_lsn);
+
+        let has_copies = |participants: &[Participant]| {
+            count_voters(&membership.current, participants) > membership.current.sync_follower_count
+        };
+        let copies = self.list_values(progress, own_lsn, |report| Some(report.durable_lsn));
         // A frame of an earlier term can still be replaced, however many voters hold it, until a
         // frame of this term is committed after it.
-        let lsn = lsn.filter(|&lsn| lsn >= self.first_lsn);
-        // What a follower has replayed is committed. A crash can make the primary forget that, and
-        // then wait for a replaced membership whose voters are gone.
-        let reports = progress.followers.values().map(|follower| follower.report);
-        let replayed_lsns = reports.map(|report| report.applied_lsn.min(report.durable_lsn));
-        if let Some(lsn) = lsn.max(replayed_lsns.max()) {
+        if let Some(lsn) = quorum_lsn.min(find_reached_value(copies, has_copies))
+            && lsn >= self.first_lsn
+        {
             self.database.advance_quorum_lsn(lsn);
         }
-        if has_pending_rise {
-            return;
-        }
-        let time = self.find_reported_value(&memberships, progress, now.into(), |report| {
-            report.heartbeat_time
-        });
-        progress.confirmed_at = progress.confirmed_at.max(time);
         // Otherwise ordinary writes would use up the reserve that a remedy needs to commit.
-        let has_disk_space = self.find_reported_value(&memberships, progress, true, |report| {
-            Some(!report.is_disk_low)
+        let disks = self.list_values(progress, true, |report| Some(!report.is_disk_low));
+        let has_disk_space = find_reached_value(disks, |participants| {
+            has_quorum(participants) && has_copies(participants)
         });
         self.database
             .set_quorum_disk_low(has_disk_space == Some(false));
     }
 
-    /// Returns the highest value that a committing set of voters has reached.
-    fn find_reported_value<T: Ord + Copy>(
+    /// Returns the value of the primary and of each follower that has one.
+    fn list_values<T>(
         &self,
-        memberships: &[LoggedMembership],
         progress: &Progress,
         own_value: T,
         get_value: impl Fn(&Report) -> Option<T>,
-    ) -> Option<T> {
-        let values = progress.followers.values().filter_map(|follower| {
+    ) -> Vec<(Participant, T)> {
+        let values = (progress.followers.values()).filter_map(|follower| {
             Some((
-                &follower.peer,
-                follower.process,
+                get_participant(&follower.voter),
                 get_value(&follower.report)?,
             ))
         });
-        let own = (&self.peer, self.process, own_value);
-        find_quorum_value(
-            memberships,
-            values.chain([own]).collect(),
-            &progress.lost_ids,
-        )
+        values.chain([(self.primary, own_value)]).collect()
+    }
+}
+
+impl Progress {
+    /// Returns the members besides the primary that an old disk of the primary would learn of.
+    fn list_announced(&self) -> impl Iterator<Item = &Peer> {
+        let membership = &self.logged.membership;
+        membership.list_members().filter(|peer| {
+            peer.node_id != membership.primary_id && !self.unannounced.contains_key(&peer.node_id)
+        })
+    }
+
+    fn is_announced(&self, node_id: NodeId) -> bool {
+        self.list_announced().any(|peer| peer.node_id == node_id)
+    }
+
+    fn may_receive(&self, node_id: NodeId) -> bool {
+        !names_followers(&self.logged.membership) || self.is_announced(node_id)
+    }
+
+    /// Returns whether another process with the node id of `sender_id` has the better claim to it,
+    /// and has run since this one connected. The connection of an ended process can stay open.
+    fn is_duplicate(&self, sender_id: u64) -> bool {
+        let follower = &self.followers[&sender_id];
+        let node_id = follower.voter.peer.node_id;
+        let get_claim = |claimant: &FollowerProgress| {
+            let logged = self.logged.membership.current.find_voter(node_id);
+            (
+                logged.is_some_and(|voter| voter.process_id == claimant.voter.process_id),
+                logged.is_some_and(|voter| voter.peer == claimant.voter.peer),
+                Reverse((claimant.connected_at, claimant.voter.process_id)),
+            )
+        };
+        // Until a change has its quorum, it may need either process.
+        self.logged.membership.previous.is_none()
+            && self.followers.values().any(|other| {
+                other.voter.peer.node_id == node_id
+                    && other.voter.process_id != follower.voter.process_id
+                    && other.report.heartbeat_time > Some(follower.connected_at.into())
+                    && get_claim(other) > get_claim(follower)
+            })
     }
 }
 
@@ -462,74 +386,63 @@ mod tests {
     use waybill_faultfs::FaultFileSystem;
     use waybill_wal::DatabaseId;
 
-    use super::super::quorum::tests::{create_membership, create_peer, create_process};
+    use super::super::quorum::tests::{create_membership, create_voter};
     use super::*;
 
-    #[test]
-    fn earlier_terms_commit_only_with_a_frame_of_this_term_on_enough_voters() {
+    /// Returns the tracker of term 3, whose durable log holds the epoch frames of terms 1 to 3.
+    fn create_tracker(membership: &Membership) -> QuorumTracker {
         let (file_system, directory) = (
             FaultFileSystem::with_seed(0).to_shared(),
             Path::new("/data"),
         );
-        let options = DatabaseOptions::default();
+        let (options, clock) = (DatabaseOptions::default(), Arc::new(SystemClock));
         create_database(&file_system, directory, DatabaseId(1)).unwrap();
-        let database = Database::open(
-            &file_system,
-            directory,
-            DatabaseId(1),
-            options,
-            Arc::new(SystemClock),
-        )
-        .unwrap();
+        let database =
+            Database::open(&file_system, directory, DatabaseId(1), options, clock).unwrap();
         for term in 1..=3 {
             database.append_epoch(&EpochStart {
                 id: term,
                 term,
                 jump_lsn: None,
-                membership: Some(create_membership(0..5, 2)),
+                membership: Some(membership.clone()),
             });
         }
         assert!(
             database.run_stage(Stage::Write).unwrap()
                 && database.run_stage(Stage::Witness).unwrap()
         );
-        let tracker = QuorumTracker::new(
-            database.clone(),
-            (create_peer(0), create_process(0)),
-            3,
-            3,
-            &[],
-        );
-        // (reporting node, its durable and applied LSNs, expected quorum LSN). Node 9 is not a voter.
-        for (index, durable_lsn, applied_lsn, expected_lsn) in [
-            (1, 2, 0, 0),
-            (2, 2, 0, 0),
-            (1, 3, 0, 0),
-            (9, 3, 0, 0),
-            (9, 3, 1, 1),
-            (2, 3, 0, 3),
-        ] {
-            let report = Report {
-                sent_at: Timestamp(0),
-                durable_lsn,
-                applied_lsn,
-                heartbeat_time: None,
-                offers_vote: true,
-                is_clone: false,
-                has_paused: false,
-                needs_frames: false,
-                is_disk_low: false,
-                downstream_backlog_bytes: 0,
-                withheld_lsn: None,
-                followers_version: None,
-            };
-            let follower = (&create_peer(index), create_process(index));
-            tracker.record_report(Duration::ZERO, index, follower, report);
-            assert_eq!(
-                database.get_quorum_lsn(),
-                expected_lsn,
-                "node {index} at LSN {durable_lsn}"
-            );
+        QuorumTracker::new(database, create_voter(0), 3, 3)
+    }
+
+    /// Returns the commit LSN after the report, and whether the epoch frame has a quorum.
+    fn report_sync(tracker: &QuorumTracker, index: u64, durable_lsn: Lsn) -> (Lsn, bool) {
+        let report = Report {
+            durable_lsn,
+            ..Report::default()
+        };
+        tracker.record_report(Duration::ZERO, index, &create_voter(index), report);
+        (
+            tracker.database.get_quorum_lsn(),
+            tracker.get_pending_lsn().is_none(),
+        )
+    }
+
+    #[test]
+    fn earlier_terms_commit_only_with_a_frame_of_this_term_on_a_quorum() {
+        for sync_follower_count in [0, 2] {
+            let tracker = create_tracker(&create_membership(0..5, sync_follower_count));
+            // Node 9 is not a voter.
+            for (index, durable_lsn) in [(1, 2), (2, 2), (1, 3), (9, 3)] {
+                assert_eq!(report_sync(&tracker, index, durable_lsn), (0, false));
+            }
+            assert_eq!(report_sync(&tracker, 2, 3), (3, true));
         }
+    }
+
+    #[test]
+    fn commit_needs_more_copies_than_a_quorum_if_k_is_higher() {
+        let tracker = create_tracker(&create_membership(0..3, 2));
+        assert_eq!(report_sync(&tracker, 1, 3), (0, true));
+        assert_eq!(report_sync(&tracker, 2, 3), (3, true));
     }
 }

@@ -6,20 +6,18 @@
 //! | damage in transit | counts it and reconnects, which requests the same bytes again |
 //! | a log that grows faster than a seed receives it | keeps the copied files, and backs off |
 //! | a diverged verdict | saves and removes its last frames, and reconnects |
-//! | a duplicate node id | takes a new one if it is the clone, and reconnects |
+//! | a duplicate node id | takes a new one, and reconnects |
 //! | a foreign, forked or ahead verdict | halts, and keeps offering its position |
 //! | stored damage of the upstream | halts until it is restarted, so no re-seed hides the damage |
 
 use std::time::Duration;
 
-use rand::Rng;
-
 use super::{DISK_ERROR_RETRY_DELAY, Follower, Link, MAX_SEED_RETRY_DELAY};
+use crate::Unavailable;
 use crate::protocol::CloseReason;
 use crate::receiver::Interruption;
 use crate::seed::{Seed, SeedFailure};
 use crate::upstream_selector::Target;
-use crate::{NodeId, Unavailable};
 
 /// The variant of [`Unavailable`] that a halt shows to clients.
 type CreateHalt = fn(String) -> Unavailable;
@@ -35,14 +33,14 @@ impl Follower {
         };
         let describe = |reason: &dyn std::fmt::Display| format!("upstream {address}: {reason}");
         let is_connect_failure = matches!(interruption, Interruption::Connection(_));
-        let mut close_reason = None;
+        let (mut close_reason, mut awaited_members) = (None, Vec::new());
         let (message, halt): (_, Option<CreateHalt>) = match interruption {
             Interruption::Connection(reason) => (describe(&reason), None),
             Interruption::TransitDamage(reason) => {
                 let message = describe(&format_args!("damage in transit: {reason}"));
-                let mut shared = self.node.shared.lock();
-                shared.transit_error = Some(message.clone());
-                shared.transit_error_count += 1;
+                let mut incidents = self.node.incidents.lock();
+                incidents.transit_error = Some(message.clone());
+                incidents.transit_error_count += 1;
                 close_reason = Some(CloseReason::Transient(message.clone()));
                 (message, None)
             }
@@ -51,13 +49,20 @@ impl Follower {
                 | CloseReason::Moved
                 | CloseReason::MissingDatabase(_)
                 | CloseReason::StaleTerm { .. } => (describe(&reason), None),
-                CloseReason::DuplicateNodeId => {
-                    self.replace_cloned_node_id();
+                CloseReason::Unannounced(ref members) => {
+                    awaited_members.clone_from(members);
                     (describe(&reason), None)
                 }
-                CloseReason::Diverged { ref epochs } => {
+                CloseReason::DuplicateNodeId => {
+                    self.node.replace_node_id();
+                    (describe(&reason), None)
+                }
+                CloseReason::Diverged {
+                    ref epochs,
+                    accepted_loss_term,
+                } => {
                     let message = describe(&reason);
-                    self.diverged_from = Some(epochs.clone());
+                    self.diverged_from = Some((epochs.clone(), accepted_loss_term));
                     self.fail_seed();
                     (message, None)
                 }
@@ -111,10 +116,11 @@ impl Follower {
         }
         if is_connect_failure {
             // The primary's process has probably ended. A survey finds it if it has not.
-            self.node.shared.lock().primary_contact_at = None;
+            self.node.get_shared().set_primary_contact_time(None);
         }
         self.close_link(close_reason);
         self.selector.record_failure(now);
+        self.node.get_shared().set_awaited_members(awaited_members);
         self.record_error(message, halt);
     }
 
@@ -125,43 +131,8 @@ impl Follower {
         delay
     }
 
-    /// Takes a new node id, unless this node is the original and has a database.
-    pub fn replace_cloned_node_id(&self) {
-        let address = Some(self.node.options.advertise_address.clone());
-        if self.node.get_database().is_none() || self.node.get_record().original_address != address
-        {
-            self.replace_node_id();
-        }
-    }
-
-    /// Leaves the current node id to the other process that has it.
-    pub fn replace_node_id(&self) {
-        let address = Some(self.node.options.advertise_address.clone());
-        let has_database = self.node.get_database().is_some();
-        let node_id = NodeId(self.node.shared.lock().random.random());
-        tracing::warn!(%node_id, "another disk has had this node id; taking a new node id");
-        self.node.set_resumption(None);
-        self.node.try_update_record(|record| {
-            (record.node_id, record.original_address, record.is_clone) =
-                (node_id, address, has_database);
-        });
-    }
-
     pub(super) fn record_error(&self, message: String, halt: Option<CreateHalt>) {
-        self.node.update_shared(|shared| {
-            // The same failure repeats with each attempt, and is logged once.
-            match halt {
-                Some(create_halt) => {
-                    let halt = Some(create_halt(message.clone()));
-                    if shared.halt != halt {
-                        tracing::error!("stopped streaming: {message}");
-                        shared.halt = halt;
-                    }
-                }
-                None if shared.connection_error.is_none() => tracing::warn!("{message}"),
-                None => {}
-            }
-            shared.connection_error = Some(message);
-        });
+        let halt = halt.map(|create_halt| create_halt(message.clone()));
+        (self.node).update_shared(|shared| shared.record_upstream_error(message, halt));
     }
 }

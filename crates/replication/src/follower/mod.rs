@@ -10,7 +10,6 @@ use waybill_wal::LogPosition;
 
 use crate::directory::remove_seed_directories;
 use crate::failover::Rejoin;
-use crate::node_state::Phase;
 use crate::protocol::{Channel, CloseReason, Message, Purpose};
 use crate::receiver::{Interruption, Receiver, create_hello};
 use crate::seed::{Seed, SeedFailure};
@@ -44,8 +43,9 @@ pub(crate) struct Follower {
     seed_retry_delay: Duration,
     /// `None` while a probe is running.
     next_probe_at: Option<Duration>,
-    /// The epochs of an upstream whose history has replaced this node's last frames.
-    diverged_from: Option<Vec<Epoch>>,
+    /// The epochs of an upstream whose history has replaced this node's last frames, and the last
+    /// term of that history that has accepted a loss.
+    diverged_from: Option<(Vec<Epoch>, u64)>,
     /// See [`Hello::adopted_epoch_id`](crate::protocol::Hello::adopted_epoch_id).
     adopted_epoch_id: Option<u64>,
     /// The last frame that was saved for `adopted_epoch_id`. A seed must replace no later one.
@@ -146,16 +146,15 @@ impl Follower {
     }
 
     /// Returns the alternatives to the preferred upstream, primary first. A node without a membership
-    /// cannot search for the successor of its primary, so it also tries the other followers.
+    /// cannot search for the successor of its primary, so it also tries the other members.
     fn list_fallbacks(&self, now: Duration) -> Vec<Peer> {
         let record = self.node.get_record();
         let mut fallbacks = record.fallbacks.clone();
-        if self.node.get_memberships().is_empty()
+        if self.node.get_membership().is_none()
             && record.follows_primary
             && now >= self.last_contact_at + SEED_SOURCE_TIMEOUT
         {
-            let peers = record.followers.peers.iter();
-            fallbacks.extend(peers.filter(|peer| peer.node_id != record.node_id).cloned());
+            fallbacks.extend(record.list_other_members().cloned());
         }
         fallbacks
     }
@@ -163,6 +162,18 @@ impl Follower {
     pub fn is_streaming_from_primary(&self) -> bool {
         matches!(self.get_upstream(), Some((_, Role::Primary)))
             && self.selector.is_on_preferred_upstream()
+    }
+
+    /// Returns the preferred address, if the node that has accepted this one there is not the primary.
+    pub fn get_preferred_relay_address(&self) -> Option<&str> {
+        let is_relay = matches!(self.get_upstream(), Some((_, Role::Follower)));
+        (self.selector.get_target().map(Target::get_address))
+            .filter(|_| is_relay && self.selector.is_on_preferred_upstream())
+    }
+
+    /// Returns whether the follower streams from another node than its upstream for the time being.
+    pub fn is_fetching(&self) -> bool {
+        matches!(self.selector.get_target(), Some(Target::Temporary(_)))
     }
 
     /// Returns when the upstream last sent something, if one has accepted the follower.
@@ -214,6 +225,10 @@ impl Follower {
             self.handle_interruption(now, Interruption::Seed(failure));
             None
         });
+        let has_unapplied_seed = self.is_seeding() && !self.are_received_frames_durable();
+        self.node
+            .get_shared()
+            .set_unapplied_seed(has_unapplied_seed);
         if self.diverged_from.is_some() && self.seed.is_none() && self.are_received_frames_durable()
         {
             self.rejoin_history(now);
@@ -286,7 +301,7 @@ impl Follower {
             return self.handle_connection_error(now, reason);
         }
         let purpose = match &self.seed {
-            _ if matches!(self.selector.get_target(), Some(Target::Temporary(_))) => Purpose::Fetch,
+            _ if self.is_fetching() => Purpose::Fetch,
             Some(seed) => Purpose::ContinueSeed(seed.get_spool_range()),
             None => Purpose::Stream,
         };
@@ -329,7 +344,7 @@ impl Follower {
         self.next_probe_at = Some(now + interval);
         if can_resume && self.is_streaming_from_fallback() {
             self.close_link(Some(CloseReason::Moved));
-            self.node.shared.lock().primary_contact_at = None;
+            self.node.get_shared().set_primary_contact_time(None);
             self.selector.set_target(
                 now,
                 self.node.get_preferred_upstream().map(Target::Preferred),
@@ -358,11 +373,11 @@ impl Follower {
     }
 
     fn rejoin_history(&mut self, now: Duration) {
-        let epochs = self
+        let (epochs, accepted_loss_term) = self
             .diverged_from
             .take()
             .expect("an upstream has sent its epochs");
-        match self.node.rejoin_history(&epochs) {
+        match self.node.rejoin_history(&epochs, accepted_loss_term) {
             Ok(Rejoin::Rewound) => self.selector.set_next_attempt_time(now),
             Ok(Rejoin::RequiresSeed { epoch_id }) => {
                 self.adopted_epoch_id = Some(epoch_id);
@@ -397,18 +412,17 @@ impl Follower {
             let is_reseed = self.adopted_epoch_id.take().is_some()
                 || seed.get_offer().is_log_truncated
                 || seed.replaces_frames;
-            self.node.shared.lock().reseed_count += u64::from(is_reseed);
+            self.node.incidents.lock().reseed_count += u64::from(is_reseed);
             self.seed_retry_delay = DISK_ERROR_RETRY_DELAY;
             tracing::info!("switched to the seed");
         } else {
-            let phase = Phase::Reseeding(seed.get_progress());
-            self.node.update_shared(|shared| shared.phase = phase);
+            (self.node).update_shared(|shared| shared.record_seed_progress(seed.get_progress()));
             return Ok(None);
         }
         let is_readable = seed.resumes_reads();
         self.seed = None;
         self.node
-            .update_shared(|shared| shared.phase = Phase::CatchingUp { is_readable });
+            .update_shared(|shared| shared.end_seed(is_readable));
         if self.failure.is_none() {
             remove_seed_directories(&*self.node.file_system, &self.node.options.data_directory)?;
         }
@@ -433,11 +447,6 @@ impl Follower {
             Link::Connecting(_) => Link::Closing(Box::new(Channel::for_follower())),
             link => link,
         };
-        self.node.update_shared(|shared| {
-            shared.upstream_address = None;
-            if let Some(database) = &shared.database {
-                database.set_awaited_by_primary(false);
-            }
-        });
+        self.node.update_shared(|shared| shared.close_upstream());
     }
 }

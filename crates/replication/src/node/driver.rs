@@ -88,8 +88,11 @@ impl Driver {
     async fn resolve_voters(&self) -> Infallible {
         loop {
             let mut lookups = JoinSet::new();
-            let membership = self.state.get_status(self.get_time()).membership;
-            for voter in membership.iter().flat_map(|membership| &membership.voters) {
+            let logged = self.state.get_membership();
+            for voter in logged
+                .iter()
+                .flat_map(|logged| logged.membership.list_voters())
+            {
                 let connector = self.state.options.connector.clone();
                 let address = voter.address.clone();
                 // A failure is reported by the connection that needs the name.

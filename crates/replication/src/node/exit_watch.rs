@@ -14,9 +14,9 @@ use tokio::time::{sleep, timeout};
 use waybill_net::start_socket_holder;
 
 use crate::failover::Event;
-use crate::protocol::{Action, Channel, Message, ReportedRole};
+use crate::protocol::{Action, Channel, Message};
 use crate::transport::{call_peer, connect_to_peer};
-use crate::{NodeState, PeerStream};
+use crate::{NodeState, PeerStream, Role};
 
 /// Two for each of four voters. That leaves half of the smallest number of slots to other peers.
 pub(super) const MAX_EXIT_WATCH_COUNT: usize = 8;
@@ -51,9 +51,9 @@ pub(super) async fn watch_primary(node: &NodeState) -> Infallible {
 /// Returns the address of the upstream and the current term.
 fn find_watch_target(node: &NodeState) -> Option<(String, u64)> {
     node.get_voting_membership()?;
-    let (term, shared) = (node.get_record().term, node.shared.lock());
-    shared.primary_contact_at?;
-    Some((shared.upstream_address.clone()?, term))
+    let (term, shared) = (node.get_record().term, node.get_shared());
+    shared.get_primary_contact_time()?;
+    Some((shared.get_upstream_address()?.clone(), term))
 }
 
 async fn wait_for_exit(node: &NodeState, address: &str) {
@@ -71,7 +71,7 @@ async fn run_watch(node: &NodeState, address: &str) -> io::Result<()> {
     let limit = node.options.timings.call_timeout;
     let connection = connect_to_peer(&node.options.connector, address, limit);
     let (answer, mut stream) = call_peer(connection, &mut channel, limit).await?;
-    if !matches!(answer, Message::Response(state) if state.role == ReportedRole::Primary) {
+    if !matches!(answer, Message::Response(state) if state.role == Role::Primary) {
         return Err(io::ErrorKind::ConnectionRefused.into());
     }
     loop {

@@ -142,7 +142,7 @@ impl Node {
         let (state, timings) = (&self.driver.state, self.driver.state.options.timings);
         if state.start_handover(self.driver.get_time()) {
             let successor = async {
-                while state.shared.lock().primary_contact_at.is_none() {
+                while state.get_shared().get_primary_contact_time().is_none() {
                     tokio::time::sleep(timings.send_interval).await;
                 }
             };

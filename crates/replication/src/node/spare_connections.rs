@@ -89,16 +89,16 @@ impl SpareConnections {
 
 /// Returns the other followers that vote, if this node is a synchronous voter.
 fn list_addresses(node: &NodeState) -> Vec<String> {
-    let membership = node.get_voting_membership();
-    let Some(membership) =
-        membership.filter(|membership| membership.voters.len() <= MAX_VOTER_COUNT)
+    let logged = node.get_voting_membership();
+    let Some(logged) =
+        logged.filter(|logged| logged.membership.current.voters.len() <= MAX_VOTER_COUNT)
     else {
         return Vec::new();
     };
-    let excluded_ids = [node.get_record().node_id, membership.primary_id];
-    (membership.voters.into_iter())
+    let excluded_ids = [node.get_record().node_id, logged.membership.primary_id];
+    (logged.membership.current.list_peers())
         .filter(|voter| !excluded_ids.contains(&voter.node_id))
-        .map(|voter| voter.address)
+        .map(|voter| voter.address.clone())
         .collect()
 }
 

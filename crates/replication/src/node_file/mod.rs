@@ -4,7 +4,7 @@
 //! the directory is therefore recognized. A rollback or a clone that keeps the identity is not, so
 //! safety never depends on this.
 
-mod version_1;
+mod legacy;
 
 use std::io;
 use std::path::Path;
@@ -12,9 +12,9 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use waybill_engine::LOG_DIRECTORY_NAME;
 use waybill_vfs::{FileSystem, IoContext, OpenMode, SealedFormat, StorageError};
-use waybill_wal::{DatabaseId, Lsn};
+use waybill_wal::DatabaseId;
 
-use crate::protocol::{FollowerSet, Vote};
+use crate::protocol::MemberList;
 use crate::{NodeId, Peer};
 
 pub(crate) const NODE_FILE_NAME: &str = "node";
@@ -26,17 +26,7 @@ pub(crate) const MAX_RESERVE_USE_COUNT: u64 = RESERVE_DIVISOR / 2;
 
 const FORMAT: SealedFormat = SealedFormat {
     magic: *b"WBNODEFL",
-    version: 4,
-};
-/// Ends before [`NodeRecord::is_trusted_copy`].
-const FORMAT_VERSION_3: SealedFormat = SealedFormat {
-    version: 3,
-    ..FORMAT
-};
-/// Ends before [`NodeRecord::voter_sets`].
-const FORMAT_VERSION_2: SealedFormat = SealedFormat {
-    version: 2,
-    ..FORMAT
+    version: 5,
 };
 
 /// Whether a node creates frames or receives them.
@@ -59,36 +49,27 @@ pub(crate) enum Contents {
     Database(DatabaseId),
 }
 
-/// Why a node that was the primary when it stopped runs as a follower until it can lead again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Resumption {
-    /// It needs votes, which show that no voter holds commits that its disk lacks.
-    AwaitsVotes,
-    /// Its disk is a copy, or lacked frames that it had sent, so it may lack frames that only it held.
-    LostFrames,
-}
-
+/// The contents of the node file. It holds no votes: a node votes only as it enters a later term.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct NodeRecord {
     pub node_id: NodeId,
+    /// The role in which the node last ran. No node resumes as the primary without an election.
     pub role: Role,
     /// The highest term that this node has seen.
     pub term: u64,
-    /// See [`MemberState::votes`](crate::protocol::MemberState::votes).
-    pub votes: Vec<Vote>,
-    /// The highest LSN that a promotion with this node's vote may have jumped to.
-    pub jump_lsn: Lsn,
+    /// The last term that this node has won.
+    pub led_term: u64,
+    /// A term of which the disk may lack commits that only this node held.
+    pub lost_frames_term: Option<u64>,
     pub contents: Contents,
-    /// Whether there is evidence that the directory is old: it is a copy, or a follower has shown
-    /// other frames. The node then votes only under a new node id.
-    pub may_be_outdated: bool,
-    /// Whether a follower has halted this primary since it last served. Declaring that follower lost
-    /// then accepts the loss of its frames.
-    pub has_refused_service: bool,
-    pub followers: FollowerSet,
-    /// Whether an earlier release has retired all announced members, and none has connected since.
-    /// A restart waits for none. This release only clears it.
-    pub is_standalone: bool,
+    /// Whether the directory is a file-level copy, or was repaired without its witness. Such a node
+    /// takes a new node id, unless a forced promotion or its own election accepts its log.
+    pub is_copy: bool,
+    /// The newest members that the node knows.
+    pub members: MemberList,
+    /// The nodes that the log need not name, but whose votes this node needs to lead again alone:
+    /// the followers of a format before version 5, and those that have halted it.
+    pub required_peers: Vec<Peer>,
     /// The configured upstream of a follower when it learned `fallbacks`.
     pub upstream_address: Option<String>,
     /// The ancestors of that upstream, primary first.
@@ -103,20 +84,8 @@ pub(crate) struct NodeRecord {
     pub follows_primary: bool,
     /// The last known primary or candidate, or else a node that should know it. Never this node.
     pub primary: Option<Peer>,
-    pub resumption: Option<Resumption>,
-    /// The address at which `node_id` was first used or last logged. Of two processes with that id,
-    /// only one at another address takes a new id, so the original can outlive its clone,
-    /// unless the clone becomes an asynchronous primary.
-    pub original_address: Option<String>,
-    /// Whether the node has taken a new id because another running process had its id.
-    pub is_clone: bool,
-    /// A term that this node has led, and each set of followers of which a majority could then
-    /// promote a node without it. Stored after the other fields.
-    #[serde(skip)]
-    pub voter_sets: (u64, Vec<Vec<Peer>>),
-    /// See [`MemberState::is_trusted_copy`](crate::protocol::MemberState::is_trusted_copy). Stored last.
-    #[serde(skip)]
-    pub is_trusted_copy: bool,
+    /// The advertised address with which the node last led or followed.
+    pub address: Option<String>,
 }
 
 impl NodeRecord {
@@ -124,46 +93,54 @@ impl NodeRecord {
         Self {
             node_id,
             role,
-            term: 1,
+            term: 0,
+            led_term: 0,
+            lost_frames_term: None,
             contents: Contents::Empty,
-            may_be_outdated: false,
-            has_refused_service: false,
-            followers: FollowerSet::default(),
-            is_standalone: false,
+            is_copy: false,
+            members: MemberList::default(),
+            required_peers: Vec::new(),
             upstream_address: None,
             fallbacks: Vec::new(),
-            votes: Vec::new(),
-            jump_lsn: 0,
             upstream_id: None,
             previous_upstream_id: None,
             follows_primary: false,
             primary: None,
-            resumption: None,
-            original_address: None,
-            is_clone: false,
-            voter_sets: Default::default(),
-            is_trusted_copy: false,
+            address: None,
         }
     }
 
-    /// Returns [`Self::voter_sets`], if they belong to the current term.
-    pub fn get_voter_sets(&self) -> &[Vec<Peer>] {
-        match &self.voter_sets {
-            (term, sets) if *term == self.term => sets,
-            _ => &[],
+    /// Panics if the record cannot follow `previous`.
+    pub fn assert_successor_of(&self, previous: &Self) {
+        assert!(
+            self.term >= previous.term && self.led_term <= self.term,
+            "the term must not fall, nor be below led_term: {previous:?} became {self:?}"
+        );
+        assert!(
+            self.led_term >= previous.led_term || self.node_id != previous.node_id,
+            "led_term falls only with a new node id: {previous:?} became {self:?}"
+        );
+    }
+
+    /// Makes the directory that of another node, which has led no term.
+    pub fn replace_node_id(&mut self, node_id: NodeId) {
+        (self.node_id, self.role, self.led_term) = (node_id, Role::Follower, 0);
+        (self.is_copy, self.lost_frames_term) = (false, None);
+        self.required_peers.clear();
+    }
+
+    pub fn add_required_peer(&mut self, peer: &Peer) {
+        if peer.node_id != self.node_id {
+            (self.required_peers).retain(|other| other.node_id != peer.node_id);
+            self.required_peers.push(peer.clone());
         }
     }
 
-    /// Returns [`Self::voter_sets`], if this node has stepped down as the primary of `log_term`.
-    pub fn get_former_voter_sets(&self, log_term: u64) -> &[Vec<Peer>] {
-        match &self.voter_sets {
-            (term, sets) if *term == log_term && self.role == Role::Follower => sets,
-            _ => &[],
-        }
-    }
-
-    pub fn set_voter_sets(&mut self, sets: Vec<Vec<Peer>>) {
-        self.voter_sets = (self.term, sets);
+    /// Returns the stored members besides this node.
+    pub fn list_other_members(&self) -> impl Iterator<Item = &Peer> {
+        let required =
+            (self.required_peers.iter()).filter(|peer| !self.members.contains(peer.node_id));
+        (self.members.peers.iter().chain(required)).filter(|peer| peer.node_id != self.node_id)
     }
 
     pub fn get_database_id(&self) -> Option<DatabaseId> {
@@ -173,7 +150,7 @@ impl NodeRecord {
         }
     }
 
-    /// Returns whether a promotion can have made a follower of a node whose command line names no
+    /// Returns whether an election can have made a follower of a node whose command line names no
     /// upstream. The first primary can step down although it fails to store the later term.
     pub fn has_seen_promotion(&self) -> bool {
         self.term > 1 || (self.follows_primary && self.upstream_address.is_none())
@@ -194,22 +171,6 @@ impl NodeRecord {
         self.upstream_id = Some(node_id);
     }
 
-    /// Changes the followers of a primary.
-    pub fn update_followers(&mut self, change: impl FnOnce(&mut FollowerSet)) {
-        let previous = self.followers.clone();
-        change(&mut self.followers);
-        (self.followers.primary_id, self.followers.term) = (Some(self.node_id), self.term);
-        if self.followers != previous {
-            self.followers.version += 1;
-        }
-    }
-
-    /// Adds `follower` to the followers of a primary, or updates its address.
-    pub fn add_follower(&mut self, follower: &Peer) {
-        self.update_followers(|set| set.insert_member(follower));
-        self.is_standalone &= !self.followers.is_announced(follower.node_id);
-    }
-
     /// Returns the record in `directory`, and whether its file is a copy.
     pub fn read(
         file_system: &dyn FileSystem,
@@ -217,23 +178,14 @@ impl NodeRecord {
     ) -> Result<Option<(Self, bool)>, StorageError> {
         let path = directory.join(NODE_FILE_NAME);
         let decoded = match FORMAT.read_file(file_system, &path) {
-            Err(StorageError::UnsupportedFormat { version: 1, .. }) => {
-                let bytes = version_1::FORMAT.read_file(file_system, &path)?;
-                bytes.map(|bytes| version_1::decode_record(&bytes))
+            Err(StorageError::UnsupportedFormat {
+                version: version @ (1 | 2 | 4),
+                ..
+            }) => {
+                let bytes = SealedFormat { version, ..FORMAT }.read_file(file_system, &path)?;
+                bytes.map(|bytes| legacy::decode_record(version, &bytes))
             }
-            Err(StorageError::UnsupportedFormat { version: 2, .. }) => {
-                let bytes = FORMAT_VERSION_2.read_file(file_system, &path)?;
-                bytes.map(|bytes| postcard::from_bytes(&bytes))
-            }
-            Err(StorageError::UnsupportedFormat { version: 3, .. }) => {
-                let bytes = FORMAT_VERSION_3.read_file(file_system, &path)?;
-                bytes.map(|bytes| Ok(Self::decode_version_3(&bytes)?.0))
-            }
-            result => result?.map(|bytes| {
-                let ((identity, mut record), rest) = Self::decode_version_3(&bytes)?;
-                record.is_trusted_copy = postcard::from_bytes(rest)?;
-                Ok((identity, record))
-            }),
+            result => result?.map(|bytes| postcard::from_bytes(&bytes)),
         };
         let Some(decoded) = decoded else {
             return Ok(None);
@@ -244,16 +196,6 @@ impl NodeRecord {
             .get_file_identity(&path)
             .context("access", &path)?;
         Ok(Some((record, identity != recorded_identity)))
-    }
-
-    /// Returns the recorded file identity and the record, and the rest of `bytes`.
-    fn decode_version_3(bytes: &[u8]) -> postcard::Result<((u128, Self), &[u8])> {
-        let ((identity, record, voter_sets), rest) = postcard::take_from_bytes(bytes)?;
-        let record = Self {
-            voter_sets,
-            ..record
-        };
-        Ok(((identity, record), rest))
     }
 
     /// Durably and atomically replaces the record in `directory`.
@@ -269,8 +211,7 @@ impl NodeRecord {
             .open(&temporary_path, OpenMode::Create)
             .and_then(|_| file_system.get_file_identity(&temporary_path))
             .context("create", &temporary_path)?;
-        let bytes = postcard::to_stdvec(&(identity, self, &self.voter_sets, self.is_trusted_copy))
-            .expect("a record is serializable");
+        let bytes = postcard::to_stdvec(&(identity, self)).expect("a record is serializable");
         FORMAT.write_file(file_system, &path, &bytes)
     }
 }

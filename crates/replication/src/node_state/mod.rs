@@ -5,16 +5,20 @@
 //! - The lock on [`Shared`] is never held during disk I/O.
 //! - No file of an existing node changes before recovery has verified its log.
 
+mod member;
 mod report;
+mod role;
 mod shared;
+mod streams;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::Notify;
@@ -22,16 +26,15 @@ use waybill_engine::{Clock, Database, LOG_DIRECTORY_NAME, Workers};
 use waybill_vfs::{SharedFileSystem, StorageError};
 use waybill_wal::DatabaseId;
 
-use crate::directory::{self, DirectoryLock};
-use crate::failover::Event;
-use crate::node_file::{
-    Contents, MAX_RESERVE_USE_COUNT, NodeRecord, Resumption, shrink_reserve_file,
-};
-use crate::protocol::Process;
+use crate::directory::{self, DirectoryLock, OpenedDirectory};
+use crate::failover::{AddressBook, Event};
+use crate::node_file::{Contents, MAX_RESERVE_USE_COUNT, NodeRecord, shrink_reserve_file};
+use crate::protocol::MemberList;
 use crate::revocable_file_system::RevocableFileSystem;
-use crate::{NodeError, NodeId, NodeOptions, Peer, ProcessId, Role, Unavailable};
+use crate::{NodeError, NodeId, NodeOptions, Peer, ProcessId, Role, Unavailable, WaitStatus};
 pub(crate) use shared::Phase;
 use shared::{Access, Shared};
+use streams::Streams;
 
 /// Who runs the stages of a node's database.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,22 +49,47 @@ pub enum StageDriver {
 pub struct NodeState {
     pub(crate) file_system: SharedFileSystem,
     pub(crate) options: NodeOptions,
-    pub(crate) process: Process,
+    pub(crate) process_id: ProcessId,
+    /// The node id that a copied directory takes once an upstream accepts it.
+    spare_node_id: NodeId,
+    /// Whether the configured upstream differs from the one in the node file at the start.
+    pub(crate) has_new_upstream: bool,
     pub(crate) clock: Arc<dyn Clock>,
     stage_driver: StageDriver,
     pub(crate) opened_at: Duration,
+    /// Changes only once the node file has, so the node never reports a term that a crash takes back.
     record: ArcSwap<NodeRecord>,
-    /// The record in the node file, if this process wrote it. Locked during each write.
-    written_record: Mutex<Option<NodeRecord>>,
-    pub(crate) shared: Mutex<Shared>,
+    /// Locked during each write of the node file.
+    node_file: Mutex<NodeFileState>,
+    members: ArcSwap<MemberList>,
+    shared: Mutex<Shared>,
     access: ArcSwap<Access>,
-    /// The last starting primary that was told this node's position. Locked while frames are
-    /// appended, which only a connection opened since then may do.
-    pub(crate) confirmed_process_id: Mutex<Option<ProcessId>>,
+    pub(crate) streams: Mutex<Streams>,
+    pub(crate) addresses: Mutex<AddressBook>,
+    pub(crate) incidents: Mutex<Incidents>,
+    pub(crate) random: Mutex<StdRng>,
     pub(crate) events: Mutex<VecDeque<Event>>,
     pub(crate) event_signal: Notify,
     resources: Mutex<Option<DatabaseResources>>,
     directory_lock: Mutex<Option<DirectoryLock>>,
+}
+
+#[derive(Default)]
+struct NodeFileState {
+    /// The record in the file, if this process wrote it.
+    written_record: Option<NodeRecord>,
+    /// The writes that have taken space from the reserve file.
+    reserve_use_count: u64,
+}
+
+/// What has happened since the start, for `INFO`. No decision depends on it.
+#[derive(Default)]
+pub(crate) struct Incidents {
+    pub transit_error: Option<String>,
+    pub transit_error_count: u64,
+    pub reseed_count: u64,
+    /// Where this process last saved diverged frames.
+    pub diverged_directory: Option<PathBuf>,
 }
 
 struct DatabaseResources {
@@ -80,36 +108,42 @@ impl NodeState {
         random_seed: u64,
     ) -> Result<Arc<Self>, NodeError> {
         let mut random = StdRng::seed_from_u64(random_seed);
-        let (directory_lock, mut record) =
-            directory::open_directory(&*file_system, &options, NodeId(random.random()))?;
-        (record.original_address).get_or_insert_with(|| options.advertise_address.clone());
-        let process = Process {
-            id: ProcessId(random.random()),
-            is_trusted: options.trust_copied_directory,
-        };
-        if process.is_trusted {
+        let spare_node_id = NodeId(random.random());
+        let OpenedDirectory {
+            lock,
+            record,
+            has_new_upstream,
+        } = directory::open_directory(&*file_system, &options, spare_node_id)?;
+        if options.trust_copied_directory {
             tracing::warn!(
                 "--trust-copied-directory turns off the checks for an old disk; remove it before the next start"
             );
         }
-        let opened_at = clock.get_monotonic_time();
-        let shared = Shared::new(&record, random, opened_at);
+        // A copy of the primary's directory can start a follower.
+        let is_resuming = record.role == Role::Primary && !(record.is_copy && has_new_upstream);
+        let shared = Shared::new(&record, is_resuming);
         Ok(Arc::new(Self {
             access: ArcSwap::from_pointee(shared.derive_access(&options)),
-            confirmed_process_id: Mutex::default(),
             events: Mutex::default(),
             event_signal: Notify::new(),
             file_system,
             options,
-            process,
-            opened_at,
+            process_id: ProcessId(random.random()),
+            spare_node_id,
+            has_new_upstream,
+            opened_at: clock.get_monotonic_time(),
             clock,
             stage_driver,
+            members: ArcSwap::from_pointee(record.members.clone()),
             record: ArcSwap::from_pointee(record),
-            written_record: Mutex::new(None),
+            node_file: Mutex::default(),
             shared: Mutex::new(shared),
+            streams: Mutex::default(),
+            addresses: Mutex::default(),
+            incidents: Mutex::default(),
+            random: Mutex::new(random),
             resources: Mutex::new(None),
-            directory_lock: Mutex::new(Some(directory_lock)),
+            directory_lock: Mutex::new(Some(lock)),
         }))
     }
 
@@ -122,75 +156,14 @@ impl NodeState {
             Contents::Database(database_id) => self.open_database(database_id)?,
         }
         directory::remove_seed_directories(&*self.file_system, &self.options.data_directory)?;
-        let now = self.clock.get_monotonic_time();
-        if self.needs_reelection() {
-            self.step_down(now);
-            self.set_resumption(
-                self.get_record()
-                    .resumption
-                    .or(Some(Resumption::AwaitsVotes)),
-            );
-        } else if self.has_unfinished_promotion() {
-            self.step_down(now);
-        }
-        let phase = match self.get_role() {
-            Role::Primary => {
-                // This gives the node file a new identity, which no earlier backup of it records.
-                self.try_update_record(|_| {});
-                Phase::WaitingForFollowers(Box::new(self.create_startup_check(now)))
-            }
-            Role::Follower => Phase::LOADING,
-        };
-        self.update_shared(|shared| shared.phase = phase);
+        directory::remove_repaired_end_file(&*self.file_system, &self.options.data_directory);
+        self.update_shared(Shared::finish_recovery);
         Ok(())
-    }
-
-    /// Returns whether the node was a synchronous primary. Only votes can show that its disk is
-    /// current, and only a new term can depose the original of a clone.
-    fn needs_reelection(&self) -> bool {
-        self.get_role() == Role::Primary && self.needs_votes() && !self.process.is_trusted
-    }
-
-    /// Returns whether this synchronous primary skips its election, although it may have lost frames.
-    pub(crate) fn needs_jump_without_election(&self) -> bool {
-        let record = self.get_record();
-        self.process.is_trusted
-            && record.resumption == Some(Resumption::LostFrames)
-            && !record.has_refused_service
-            && self.needs_votes()
-    }
-
-    /// Returns whether the log is synchronous and names a voter besides its primary.
-    pub(crate) fn needs_votes(&self) -> bool {
-        let has_other_voters =
-            (self.get_memberships().iter()).any(|logged| logged.membership.voters.len() > 1);
-        has_other_voters && self.shared.lock().is_synchronous()
-    }
-
-    /// Sets why this follower is about to lead again. The next write of the node file stores it.
-    pub(crate) fn set_resumption(&self, resumption: Option<Resumption>) {
-        if self.get_record().resumption != resumption {
-            self.stage_record(|record| record.resumption = resumption);
-            self.update_shared(|shared| shared.is_resuming = resumption.is_some());
-        }
-    }
-
-    /// Returns whether the node won an election and stopped before its epoch frame was durable.
-    fn has_unfinished_promotion(&self) -> bool {
-        let record = self.get_record();
-        let epochs = self
-            .get_database()
-            .map(|database| database.get_epochs())
-            .unwrap_or_default();
-        record.role == Role::Primary
-            && (record.votes.last())
-                .is_some_and(|vote| epochs.last().is_none_or(|epoch| epoch.term < vote.term))
     }
 
     /// Stops the database and unlocks the directory. The node serves nothing afterwards.
     pub fn close(&self) {
-        let reason = Unavailable::Loading("the node is shutting down".to_owned());
-        self.update_shared(|shared| shared.halt = Some(reason));
+        self.update_shared(Shared::shut_down);
         self.close_database();
         self.events.lock().clear();
         self.directory_lock.lock().take();
@@ -208,59 +181,46 @@ impl NodeState {
 
     /// Returns the database if it is open, whether or not it may be served. A re-seed replaces it.
     pub fn get_database(&self) -> Option<Arc<Database>> {
-        self.shared.lock().database.clone()
+        self.get_shared().get_database().cloned()
     }
 
     /// Returns the current role.
     pub fn get_role(&self) -> Role {
-        self.shared.lock().role
+        self.get_shared().get_role()
     }
 
     /// Returns whether a follower that has reached its upstream may serve. It may have answered reads
     /// from a newer disk, so it must hold all that was acknowledged before its start.
     pub(crate) fn may_start_serving(&self, now: Duration) -> bool {
         let lag = self.get_lag(now);
-        let shared = self.shared.lock();
-        let is_trusted = self.process.is_trusted && !shared.is_resuming;
+        let shared = self.get_shared();
+        let is_trusted = self.options.trust_copied_directory && !shared.is_resuming();
         lag <= now.saturating_sub(self.opened_at)
-            || (is_trusted && shared.get_applied_lsn() >= shared.recovered_lsn)
-    }
-
-    /// Clears `is_trusted_copy` once the node holds all that was acknowledged before its start.
-    pub(crate) fn confirm_trusted_copy(&self, now: Duration) {
-        if self.get_record().is_trusted_copy
-            && self.get_lag(now) <= now.saturating_sub(self.opened_at)
-        {
-            self.try_update_record(|record| record.is_trusted_copy = false);
-        }
-    }
-
-    /// Ends the catch-up of a follower.
-    pub(crate) fn start_serving(&self) {
-        self.update_shared(|shared| shared.phase = Phase::Serving);
+            || (is_trusted && shared.has_applied_recovered_log())
     }
 
     /// Sets for whom the node waits, and what the operator can do.
-    pub(crate) fn set_wait_reason(&self, reason: Option<String>) {
-        if self.shared.lock().wait_reason != reason {
-            self.update_shared(|shared| shared.wait_reason = reason);
+    pub(crate) fn set_wait(&self, wait: Option<WaitStatus>) {
+        if !self.get_shared().has_wait(wait.as_ref()) {
+            self.update_shared(|shared| shared.set_wait(wait));
         }
     }
 
-    /// Returns the direct and cascaded followers. The connection of an ended process can stay open,
-    /// so one that has been silent since a newer one took its address does not count.
+    /// Returns the direct and cascaded followers.
     pub(crate) fn list_descendants(&self) -> Vec<Peer> {
-        let (node_id, shared) = (self.get_record().node_id, self.shared.lock());
-        let followers = (shared.followers.iter())
-            .filter(|(sender_id, _)| !shared.superseded_at.contains_key(sender_id))
-            .map(|(_, follower)| follower);
-        let cascaded = followers.clone().flat_map(|follower| &follower.descendants);
-        let direct = followers.map(|follower| &follower.peer);
-        let peers: BTreeMap<_, _> = (cascaded.chain(direct))
-            .filter(|peer| peer.node_id != node_id)
-            .map(|peer| ((&peer.address, peer.node_id), peer))
-            .collect();
-        peers.into_values().cloned().collect()
+        self.streams
+            .lock()
+            .list_descendants(self.get_record().node_id)
+    }
+
+    /// Returns a random id for a node or an epoch.
+    pub(crate) fn generate_id(&self) -> u64 {
+        self.random.lock().random()
+    }
+
+    /// Returns `duration` times a random factor in `range`, so that nodes do not act in step.
+    pub(crate) fn add_jitter(&self, duration: Duration, range: std::ops::Range<f64>) -> Duration {
+        duration.mul_f64(self.random.lock().random_range(range))
     }
 
     pub(crate) fn get_record(&self) -> Arc<NodeRecord> {
@@ -279,42 +239,40 @@ impl NodeState {
         &self,
         change: impl FnOnce(&mut NodeRecord),
     ) -> Result<(), StorageError> {
-        let mut written_record = self.written_record.lock();
-        let mut record = NodeRecord::clone(&self.record.load());
+        let mut node_file = self.node_file.lock();
+        let previous = self.get_record();
+        let mut record = NodeRecord::clone(&previous);
         change(&mut record);
-        if written_record.as_ref() != Some(&record) {
+        record.assert_successor_of(&previous);
+        if node_file.written_record.as_ref() != Some(&record) {
             // After a failure, the file may hold either record.
-            *written_record = None;
-            self.write_record(&record)?;
+            node_file.written_record = None;
+            self.write_record(&record, &mut node_file.reserve_use_count)?;
             self.record.store(Arc::new(record.clone()));
-            *written_record = Some(record);
+            node_file.written_record = Some(record);
         }
         Ok(())
     }
 
     /// A full disk must prevent neither a vote nor the admission of a follower, so the reserve file
     /// provides the space.
-    fn write_record(&self, record: &NodeRecord) -> Result<(), StorageError> {
+    fn write_record(
+        &self,
+        record: &NodeRecord,
+        reserve_use_count: &mut u64,
+    ) -> Result<(), StorageError> {
         let (file_system, directory) = (&*self.file_system, &self.options.data_directory);
         let Err(error) = record.write(file_system, directory) else {
             return Ok(());
         };
         if !matches!(error.get_io_kind(), Some(StorageFull | QuotaExceeded))
-            || self.shared.lock().reserve_use_count == MAX_RESERVE_USE_COUNT
+            || *reserve_use_count == MAX_RESERVE_USE_COUNT
             || shrink_reserve_file(file_system, directory).is_err()
         {
             return Err(error);
         }
-        self.shared.lock().reserve_use_count += 1;
+        *reserve_use_count += 1;
         record.write(file_system, directory)
-    }
-
-    /// Changes the record in memory. The next `update_record` stores the change.
-    pub(crate) fn stage_record(&self, change: impl FnOnce(&mut NodeRecord)) {
-        let _written_record = self.written_record.lock();
-        let mut record = NodeRecord::clone(&self.record.load());
-        change(&mut record);
-        self.record.store(Arc::new(record));
     }
 
     /// As `update_record`, for a change that must not stop a node whose disk is full.
@@ -337,15 +295,21 @@ impl NodeState {
             )
         {
             tracing::warn!("the node file was deleted or damaged; writing it again");
-            *self.written_record.lock() = None;
+            self.node_file.lock().written_record = None;
             self.try_update_record(|_| {});
         }
     }
 
-    /// Makes a change that can affect what clients may do.
+    /// Locks the volatile state, for a query or a transition that cannot affect what clients may do.
+    pub(crate) fn get_shared(&self) -> MutexGuard<'_, Shared> {
+        self.shared.lock()
+    }
+
+    /// Makes a transition that can affect what clients may do.
     pub(crate) fn update_shared<T>(&self, change: impl FnOnce(&mut Shared) -> T) -> T {
         let mut shared = self.shared.lock();
         let result = change(&mut shared);
+        shared.assert_invariants();
         self.access
             .store(Arc::new(shared.derive_access(&self.options)));
         result
@@ -377,16 +341,13 @@ impl NodeState {
             file_system,
             workers,
         });
-        self.update_shared(|shared| {
-            shared.recovered_lsn = database.get_appended_position().lsn;
-            shared.database = Some(database);
-        });
+        self.update_shared(|shared| shared.open_database(database));
         Ok(())
     }
 
     pub(crate) fn close_database(&self) {
         // Dropped last and without the lock, as it may free the whole memory budget.
-        let _database = self.update_shared(|shared| shared.database.take());
+        let _database = self.update_shared(Shared::take_database);
         let resources = self.resources.lock().take();
         if let Some(resources) = resources {
             if let Some(workers) = resources.workers {

@@ -2,50 +2,53 @@
 
 use std::time::Duration;
 
-use waybill_engine::Database;
-
 use super::{NodeState, Phase};
 use crate::lag::UNKNOWN_LAG;
 use crate::protocol::Mark;
-use crate::{NodeStatus, State};
+use crate::{NodeStatus, WaitReason};
 
 impl NodeState {
     /// Returns this node's newest knowledge of what primaries have acknowledged.
     pub(crate) fn get_newest_mark(&self, now: Duration) -> Option<Mark> {
-        let shared = self.shared.lock();
-        let mark = match (&shared.tracker, &shared.phase, &shared.database) {
+        let mut shared = self.get_shared();
+        let mark = match (
+            shared.get_tracker(),
+            shared.get_phase(),
+            shared.get_database(),
+        ) {
             (Some(tracker), Phase::Serving, Some(database)) => Some(Mark {
-                time: tracker.get_confirmed_time(now, self.clock.get_last_pause_time())?,
+                time: tracker.get_confirmed_time(now)?,
                 lsn: database.get_quorum_lsn(),
             }),
-            _ => shared.lag.get_newest_mark(),
+            _ => shared.get_lag_trackers().0.get_newest_mark(),
         };
         mark.filter(|mark| self.is_age_known(mark.time.get_age(now), now))
     }
 
     /// Returns this node's newest knowledge of what its asynchronous primary has acknowledged.
     pub(crate) fn get_unconfirmed_mark(&self, now: Duration) -> Option<Mark> {
-        let shared = self.shared.lock();
-        let mark = match (&shared.tracker, &shared.database) {
+        let mut shared = self.get_shared();
+        let mark = match (shared.get_tracker(), shared.get_database()) {
             _ if shared.is_synchronous() => None,
             (Some(_), Some(database)) if shared.is_serving() => Some(Mark {
                 time: now.into(),
                 lsn: database.get_quorum_lsn(),
             }),
-            _ => shared.unconfirmed_lag.get_newest_mark(),
+            _ => shared.get_lag_trackers().1.get_newest_mark(),
         };
         mark.filter(|mark| self.is_age_known(mark.time.get_age(now), now))
     }
 
     /// Returns whether this follower has applied such a mark from after its start.
     pub(crate) fn has_reached_unconfirmed_mark(&self, now: Duration) -> bool {
-        let mut shared = self.shared.lock();
+        let mut shared = self.get_shared();
         let applied_lsn = shared.get_applied_lsn();
-        shared.unconfirmed_lag.get_lag(now, applied_lsn) <= now.saturating_sub(self.opened_at)
+        let lag = shared.get_lag_trackers().1.get_lag(now, applied_lsn);
+        lag <= now.saturating_sub(self.opened_at)
     }
 
     /// Returns a time such that the node's state includes all commits acknowledged earlier than
-    /// that before `now`: zero on a healthy asynchronous primary, [`UNKNOWN_LAG`] without evidence.
+    /// that before `now`: zero on a primary that is the only voter, [`UNKNOWN_LAG`] without evidence.
     pub fn get_lag(&self, now: Duration) -> Duration {
         let lag = self.measure_lag(now);
         if self.is_age_known(lag, now) {
@@ -61,24 +64,22 @@ impl NodeState {
     }
 
     fn measure_lag(&self, now: Duration) -> Duration {
-        let mut shared = self.shared.lock();
-        if let (Some(tracker), Phase::Serving) = (&shared.tracker, &shared.phase) {
-            return tracker
-                .get_confirmed_time(now, self.clock.get_last_pause_time())
-                .map_or(UNKNOWN_LAG, |time| time.get_age(now));
+        let mut shared = self.get_shared();
+        if let (Some(tracker), Phase::Serving) = (shared.get_tracker(), shared.get_phase()) {
+            return (tracker.get_confirmed_time(now)).map_or(UNKNOWN_LAG, |time| time.get_age(now));
         }
         let applied_lsn = shared.get_applied_lsn();
-        shared.lag.get_lag(now, applied_lsn)
+        shared.get_lag_trackers().0.get_lag(now, applied_lsn)
     }
 
     /// Returns the most unsent log along any path from this node to a direct or cascaded follower.
     /// It ignores followers that are stalled, seeding or far behind.
     pub fn get_backlog_bytes(&self) -> u64 {
-        let shared = self.shared.lock();
-        let Some(database) = &shared.database else {
+        let Some(database) = self.get_database() else {
             return 0;
         };
-        let backlogs = shared.followers.values().map(|follower| {
+        let streams = self.streams.lock();
+        let backlogs = streams.list_followers().map(|follower| {
             follower.get_path_backlog_bytes(database.get_log().get_bytes_after(follower.sent_lsn))
         });
         backlogs.max().unwrap_or(0)
@@ -86,77 +87,56 @@ impl NodeState {
 
     /// Describes the node at `now`.
     pub fn get_status(&self, now: Duration) -> NodeStatus {
-        let lag = self.get_lag(now);
-        let record = self.get_record();
-        let shared = self.shared.lock();
-        let corruption = shared
-            .database
-            .as_deref()
-            .and_then(Database::get_corruption);
-        let background_error = shared
-            .database
-            .as_deref()
-            .and_then(Database::get_background_error);
-        let last_error = (shared.halt.as_ref().map(ToString::to_string))
-            .or(corruption.map(|error| error.to_string()))
-            .or_else(|| shared.connection_error.clone())
-            .or(background_error)
-            .or_else(|| shared.transit_error.clone());
-        let mut progress = shared.describe_progress(&self.options);
-        let has_moved = (record.original_address.as_ref())
+        let (lag, record) = (self.get_lag(now), self.get_record());
+        let followers = self.streams.lock().list_followers().cloned().collect();
+        let shared = self.get_shared();
+        let (incidents, database) = (self.incidents.lock(), shared.get_database());
+        let last_error = (shared.get_halt().map(ToString::to_string))
+            .or_else(|| Some(database?.get_corruption()?.to_string()))
+            .or_else(|| shared.get_upstream_error().cloned())
+            .or_else(|| database?.get_background_error())
+            .or_else(|| incidents.transit_error.clone());
+        let mut wait = shared.get_wait(&self.options);
+        let has_moved = (record.address.as_ref())
             .is_some_and(|address| *address != self.options.advertise_address);
-        if let Some(progress) = &mut progress
+        if let Some(wait) = &mut wait
             && has_moved
             && self.options.follow.is_none()
-            && shared.upstream_address.is_none()
-            && matches!(
-                shared.phase,
-                Phase::WaitingForFollowers(_) | Phase::CatchingUp { .. }
-            )
+            && shared.get_upstream_address().is_none()
+            && !matches!(wait.reason, WaitReason::Recovery | WaitReason::Reseed)
         {
-            progress.push_str(
+            wait.message.push_str(
                 "; if another node is the primary at a new address, restart this one with --follow \
                  and that address",
             );
         }
         NodeStatus {
-            role: shared.role,
-            state: match shared.phase {
-                _ if shared.halt.is_some() => State::Halted,
-                Phase::Recovering => State::Recovering,
-                Phase::WaitingForFollowers(_) | Phase::WaitingForQuorum { .. } => {
-                    State::WaitingForFollowers
-                }
-                Phase::CatchingUp { .. } if shared.is_resuming => State::WaitingForFollowers,
-                Phase::CatchingUp { .. } => State::CatchingUp,
-                Phase::Reseeding(_) => State::Reseeding,
-                Phase::Serving => State::Serving,
-            },
+            role: shared.get_role(),
+            state: shared.get_state(),
             node_id: record.node_id,
+            process_id: self.process_id,
+            zone: self.options.zone.clone(),
             database_id: record.get_database_id(),
             term: record.term,
-            log_term: (shared.database.as_deref())
-                .and_then(|database| Some(database.get_epochs().last()?.term))
+            log_term: (database.and_then(|database| Some(database.get_epochs().last()?.term)))
                 .unwrap_or(0),
             lag,
-            primary_downtime: now.saturating_sub(shared.primary_down_since.unwrap_or(now)),
+            primary_downtime: shared.get_primary_downtime(now),
             primary_address: shared.get_primary_address(&self.options),
-            upstream_address: shared.upstream_address.clone(),
-            reseed_count: shared.reseed_count,
-            transit_error_count: shared.transit_error_count,
+            upstream_address: shared.get_upstream_address().cloned(),
+            reseed_count: incidents.reseed_count,
+            transit_error_count: incidents.transit_error_count,
             last_error,
-            progress,
-            seed: match shared.phase {
+            progress: wait.as_ref().map(|wait| wait.message.clone()),
+            wait,
+            seed: match shared.get_phase() {
                 Phase::Reseeding(progress) => Some(progress),
                 _ => None,
             },
-            quorum_lsn: shared
-                .database
-                .as_deref()
-                .map_or(0, Database::get_quorum_lsn),
-            membership: shared.get_membership(),
-            diverged_directory: shared.diverged_directory.clone(),
-            followers: shared.followers.values().cloned().collect(),
+            quorum_lsn: database.map_or(0, |database| database.get_quorum_lsn()),
+            membership: (shared.get_membership()).map(|logged| logged.membership.clone()),
+            diverged_directory: incidents.diverged_directory.clone(),
+            followers,
         }
     }
 }

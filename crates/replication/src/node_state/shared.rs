@@ -1,100 +1,91 @@
 //! The volatile state of a node, and what it lets clients do.
+//!
+//! ```text
+//! Follower ─ become_candidate ─ Candidate ─ become_primary ─ Primary ─ become_follower ─ Follower
+//! ```
+//!
+//! The fields change only through the transitions of [`Shared`]. [`Shared::assert_invariants`] runs
+//! after each one that can affect clients.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::rngs::StdRng;
-use waybill_engine::{Database, Membership};
-use waybill_wal::{LogPosition, Lsn};
+use waybill_engine::{Database, LoggedMembership};
+use waybill_wal::Lsn;
 
-use crate::failover::{Candidates, MovedPeers, QuorumTracker};
+use crate::failover::{QuorumTracker, needs_last_primary};
 use crate::lag::LagTracker;
 use crate::node_file::NodeRecord;
-use crate::protocol::MemberState;
-use crate::startup_check::StartupCheck;
+use crate::protocol::{Ballot, Heartbeat, Mark};
 use crate::{
-    FollowerStatus, NodeId, NodeOptions, Peer, ProcessId, Role, SeedProgress, Unavailable,
+    NodeOptions, Peer, ProcessId, ReplicationTimings, Role, SeedProgress, State, Unavailable,
+    WaitReason, WaitStatus,
 };
 
 pub(crate) struct Shared {
-    pub database: Option<Arc<Database>>,
-    pub role: Role,
-    /// Counts the changes of `role` and the cuts of the log. Each ends the streams to followers.
-    pub stream_generation: u64,
-    pub phase: Phase,
-    /// Present on a primary that has logged its epoch frame.
-    pub tracker: Option<Arc<QuorumTracker>>,
+    database: Option<Arc<Database>>,
     /// The last LSN of the log when `database` was opened.
-    pub recovered_lsn: Lsn,
-    /// When this node last granted a vote.
-    pub voted_at: Option<Duration>,
-    /// The ballots that this node has stored since a primary could last commit.
-    pub election_count: u32,
-    /// The processes that have answered surveys since then, but sent no frames or no vote.
-    pub stalled_process_ids: BTreeSet<ProcessId>,
-    /// See [`crate::protocol::MemberState::repaired_end`].
-    pub repaired_end: Option<LogPosition>,
-    /// When a follower last heard from a primary that can commit.
-    pub primary_contact_at: Option<Duration>,
-    /// When this node last gave a primary an answer that extends its lease, or else its start.
-    pub lease_granted_at: Duration,
-    /// Whether the record has a [`Resumption`](crate::node_file::Resumption).
-    pub is_resuming: bool,
-    /// For whom an election, a commit or `MAXLAG` waits.
-    pub wait_reason: Option<String>,
-    /// Whether this node is collecting votes. Its voters are already connecting to it.
-    pub is_campaigning: bool,
-    /// Since when each survey has shown that most voters have no primary that can commit.
-    pub primary_down_since: Option<Duration>,
-    /// Whether the process is about to stop.
-    pub is_stopping: bool,
-    /// Until when a primary that has resigned lets the other voters stand for election first.
-    pub declines_role_until: Duration,
-    /// Until when a primary that has resigned grants no pre-vote.
-    pub abstains_until: Duration,
-    /// Where this process last saved diverged frames.
-    pub diverged_directory: Option<PathBuf>,
+    recovered_lsn: Lsn,
+    duty: Duty,
+    phase: Phase,
     /// Why a primary refuses service, or why a follower has stopped streaming.
-    pub halt: Option<Unavailable>,
-    /// The nodes through which frames reach this one, primary first.
-    pub ancestors: Vec<Peer>,
-    pub moved_peers: MovedPeers,
-    pub candidates: Candidates,
-    /// The members that the operator has declared lost while no primary could log that.
-    pub lost_ids: Vec<NodeId>,
-    /// The nodes that have called this one since a primary could last commit.
-    pub caller_addresses: BTreeSet<String>,
-    /// The last answer of each node to this follower since then.
-    pub last_answers: BTreeMap<NodeId, MemberState>,
-    /// The addresses whose last call got an answer or a refusal.
-    pub reachable_addresses: BTreeSet<String>,
-    pub lag: LagTracker,
-    /// The lag behind an asynchronous primary whose lease has expired.
-    pub unconfirmed_lag: LagTracker,
-    pub upstream_address: Option<String>,
-    /// Why a follower is not connected.
-    pub connection_error: Option<String>,
-    pub transit_error: Option<String>,
-    pub transit_error_count: u64,
-    pub reseed_count: u64,
-    /// The writes of the node file that have taken space from the reserve file.
-    pub reserve_use_count: u64,
-    /// The connected followers, by the id of their [`Sender`](crate::Sender).
-    pub followers: BTreeMap<u64, FollowerStatus>,
-    /// For each of `followers` that has been silent since then: when a newer one took its address.
-    pub superseded_at: BTreeMap<u64, Duration>,
-    pub next_sender_id: u64,
-    pub random: StdRng,
+    halt: Option<Unavailable>,
+    /// For whom an election, a commit or `MAXLAG` waits.
+    wait: Option<WaitStatus>,
+    /// Counts the changes of the role and the cuts of the log. Each ends the streams to followers.
+    stream_generation: u64,
+    /// Whether the node was the primary when it last stopped, and has found no successor since.
+    is_resuming: bool,
+    /// Whether this process has been the primary, or has streamed from one that could commit.
+    has_joined_primary: bool,
+    /// The last term that this process has won.
+    led_term: Option<u64>,
+    /// The term and the candidate of the last vote that this process has granted, and its time.
+    vote: Option<((u64, ProcessId), Duration)>,
+    /// Whether a seed holds frames that the log lacks, so that the node cannot vote.
+    has_unapplied_seed: bool,
+    is_stopping: bool,
+    /// Until when a primary that has resigned lets the other voters stand for election first.
+    declines_role_until: Duration,
+    /// Until when a primary that has resigned grants no pre-vote.
+    abstains_until: Duration,
+    upstream: Upstream,
+    lag: LagTracker,
+    /// The lag behind an asynchronous primary, whether or not a quorum has confirmed that.
+    unconfirmed_lag: LagTracker,
 }
 
+enum Duty {
+    Follower,
+    /// The node collects votes. Its voters are already connecting to it.
+    Candidate,
+    /// The node has logged its epoch frame.
+    Primary(Arc<QuorumTracker>),
+}
+
+/// What a follower knows about the source of its frames.
+#[derive(Default)]
+struct Upstream {
+    /// The address of the open stream.
+    address: Option<String>,
+    /// Why there is none.
+    error: Option<String>,
+    /// The members of which one must store the name of this node before the primary accepts it.
+    awaited_members: Vec<Peer>,
+    /// The nodes through which frames reach this one, primary first.
+    ancestors: Vec<Peer>,
+    /// When the node last heard from a primary that can commit.
+    primary_contact_at: Option<Duration>,
+    /// Since when each survey has shown that most voters have no primary that can commit.
+    primary_down_since: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
     Recovering,
-    WaitingForFollowers(Box<StartupCheck>),
     /// The primary's epoch frame is not applied yet.
     WaitingForQuorum {
-        /// Whether the node was serving reads when it was promoted.
+        /// Whether the node was serving reads when it was elected.
         is_readable: bool,
     },
     CatchingUp {
@@ -107,15 +98,15 @@ pub(crate) enum Phase {
 
 impl Phase {
     /// The phase of a follower whose state has just been opened or replaced.
-    pub const LOADING: Self = Self::CatchingUp { is_readable: false };
+    const LOADING: Self = Self::CatchingUp { is_readable: false };
 
-    pub fn is_readable(&self) -> bool {
-        match *self {
+    pub fn is_readable(self) -> bool {
+        match self {
             Self::Serving => true,
             Self::WaitingForQuorum { is_readable } | Self::CatchingUp { is_readable } => {
                 is_readable
             }
-            Self::Recovering | Self::WaitingForFollowers(_) | Self::Reseeding(_) => false,
+            Self::Recovering | Self::Reseeding(_) => false,
         }
     }
 }
@@ -126,96 +117,299 @@ pub(crate) struct Access {
     pub writable: Result<Arc<Database>, Unavailable>,
 }
 
+/// The transitions of the database and the role.
 impl Shared {
-    pub fn new(record: &NodeRecord, random: StdRng, now: Duration) -> Self {
+    pub fn new(record: &NodeRecord, is_resuming: bool) -> Self {
+        let ancestors = match &record.primary {
+            Some(primary) if record.fallbacks.is_empty() => vec![primary.clone()],
+            _ => record.fallbacks.clone(),
+        };
         Self {
             database: None,
-            role: record.role,
-            stream_generation: 0,
-            phase: Phase::Recovering,
-            tracker: None,
             recovered_lsn: 0,
-            voted_at: None,
-            election_count: 0,
-            stalled_process_ids: BTreeSet::new(),
-            repaired_end: None,
-            primary_contact_at: None,
-            lease_granted_at: now,
-            is_resuming: record.resumption.is_some(),
-            wait_reason: None,
-            is_campaigning: false,
-            primary_down_since: None,
+            duty: Duty::Follower,
+            phase: Phase::Recovering,
+            halt: None,
+            wait: None,
+            stream_generation: 0,
+            is_resuming,
+            has_joined_primary: false,
+            led_term: None,
+            vote: None,
+            has_unapplied_seed: false,
             is_stopping: false,
             declines_role_until: Duration::ZERO,
             abstains_until: Duration::ZERO,
-            diverged_directory: None,
-            halt: None,
-            ancestors: match &record.primary {
-                Some(primary) if record.fallbacks.is_empty() => vec![primary.clone()],
-                _ => record.fallbacks.clone(),
+            upstream: Upstream {
+                ancestors: if is_resuming { Vec::new() } else { ancestors },
+                ..Upstream::default()
             },
-            moved_peers: MovedPeers::default(),
-            candidates: Candidates::default(),
-            lost_ids: Vec::new(),
-            caller_addresses: BTreeSet::new(),
-            last_answers: BTreeMap::new(),
-            reachable_addresses: BTreeSet::new(),
             lag: LagTracker::default(),
             unconfirmed_lag: LagTracker::default(),
-            upstream_address: None,
-            connection_error: None,
-            transit_error: None,
-            transit_error_count: 0,
-            reseed_count: 0,
-            reserve_use_count: 0,
-            followers: BTreeMap::new(),
-            superseded_at: BTreeMap::new(),
-            next_sender_id: 0,
-            random,
         }
     }
 
-    pub fn get_applied_lsn(&self) -> Lsn {
-        self.database
-            .as_deref()
-            .map_or(0, Database::get_applied_lsn)
-    }
-
-    pub fn is_serving(&self) -> bool {
-        matches!(self.phase, Phase::Serving) && self.halt.is_none()
-    }
-
-    pub fn is_synchronous(&self) -> bool {
-        self.database
-            .as_deref()
-            .is_some_and(Database::is_synchronous)
-    }
-
-    /// Stores the `status` of the connection `sender_id`, whose last report arrived at `reported_at`.
-    pub fn record_follower(
-        &mut self,
-        now: Duration,
-        sender_id: u64,
-        status: FollowerStatus,
-        reported_at: Duration,
-    ) {
-        if !self.followers.contains_key(&sender_id) {
-            let others = (self.followers.iter())
-                .filter(|(_, other)| other.peer.address == status.peer.address);
-            self.superseded_at.extend(others.map(|(&id, _)| (id, now)));
+    pub(super) fn assert_invariants(&self) {
+        let phase = self.phase;
+        match &self.duty {
+            Duty::Primary(tracker) => {
+                assert!(
+                    matches!(phase, Phase::WaitingForQuorum { .. } | Phase::Serving),
+                    "a primary is in phase {phase:?}"
+                );
+                assert_eq!(
+                    self.led_term,
+                    Some(tracker.term),
+                    "a primary has won its term"
+                );
+                assert_eq!(self.upstream.address, None, "a primary has no upstream");
+                assert!(
+                    !self.is_resuming,
+                    "a primary is not waiting for its election"
+                );
+            }
+            Duty::Follower | Duty::Candidate => assert!(
+                !matches!(phase, Phase::WaitingForQuorum { .. }),
+                "only a primary waits for a quorum"
+            ),
         }
-        self.superseded_at
-            .retain(|&id, time| id != sender_id || *time >= reported_at);
-        self.followers.insert(sender_id, status);
     }
 
-    /// Forgets what was needed only until a primary can commit.
-    pub fn end_election(&mut self) {
-        self.lost_ids.clear();
-        self.caller_addresses.clear();
-        self.last_answers.clear();
-        self.stalled_process_ids.clear();
-        self.election_count = 0;
+    pub fn open_database(&mut self, database: Arc<Database>) {
+        assert!(self.database.is_none(), "a database is already open");
+        self.recovered_lsn = database.get_appended_position().lsn;
+        self.database = Some(database);
+    }
+
+    pub fn take_database(&mut self) -> Option<Arc<Database>> {
+        self.database.take()
+    }
+
+    pub fn finish_recovery(&mut self) {
+        assert_eq!(self.phase, Phase::Recovering);
+        self.phase = Phase::LOADING;
+    }
+
+    pub fn become_candidate(&mut self) {
+        assert!(
+            self.get_tracker().is_none(),
+            "a primary must step down first"
+        );
+        self.duty = Duty::Candidate;
+    }
+
+    pub fn end_candidacy(&mut self) {
+        assert!(self.get_tracker().is_none(), "the candidate has won");
+        self.duty = Duty::Follower;
+    }
+
+    /// Records a vote that is durable.
+    pub fn grant_vote(&mut self, now: Duration, ballot: &Ballot, is_own: bool) {
+        assert!(
+            self.get_tracker().is_none(),
+            "a primary must step down first"
+        );
+        assert!(
+            self.get_vote().is_none_or(|(term, _)| term < ballot.term),
+            "a second vote in term {}",
+            ballot.term
+        );
+        self.vote = Some(((ballot.term, ballot.process_id), now));
+        self.upstream.primary_contact_at = None;
+        self.upstream.ancestors = vec![ballot.candidate.clone()];
+        self.is_resuming &= is_own;
+    }
+
+    pub fn become_primary(&mut self, tracker: Arc<QuorumTracker>) {
+        assert!(
+            matches!(self.duty, Duty::Candidate),
+            "only a candidate wins"
+        );
+        assert!(
+            self.led_term < Some(tracker.term),
+            "term {} is stale",
+            tracker.term
+        );
+        self.phase = Phase::WaitingForQuorum {
+            is_readable: self.phase.is_readable(),
+        };
+        (self.led_term, self.is_resuming) = (Some(tracker.term), false);
+        self.has_joined_primary = true;
+        self.change_duty(Duty::Primary(tracker));
+    }
+
+    /// Ends the role of a primary, which acknowledges nothing from here on. `mark` is its newest one.
+    pub fn become_follower(&mut self, mark: Option<Mark>) {
+        self.get_tracker()
+            .expect("only a primary steps down")
+            .close();
+        if let Some(database) = &self.database {
+            database.abandon_epoch();
+        }
+        if let Some(mark) = mark {
+            self.lag.add_mark(mark, self.get_applied_lsn());
+        }
+        self.phase = match self.phase.is_readable() && self.halt.is_none() {
+            true => Phase::Serving,
+            false => Phase::LOADING,
+        };
+        self.change_duty(Duty::Follower);
+    }
+
+    fn change_duty(&mut self, duty: Duty) {
+        assert_eq!(
+            self.upstream.address, None,
+            "the stream must be closed first"
+        );
+        self.duty = duty;
+        self.stream_generation += 1;
+        (self.halt, self.wait, self.upstream) = (None, None, Upstream::default());
+    }
+
+    /// Ends the catch-up of a follower, or lets a primary accept writes unless it is halted.
+    pub fn start_serving(&mut self) {
+        assert!(
+            matches!(
+                self.phase,
+                Phase::WaitingForQuorum { .. } | Phase::CatchingUp { .. }
+            ),
+            "cannot serve in phase {:?}",
+            self.phase
+        );
+        match (&self.duty, &self.database) {
+            (Duty::Primary(_), _) if self.halt.is_some() => return,
+            (Duty::Primary(_), Some(database)) => database.accept_writes(),
+            _ => {}
+        }
+        self.phase = Phase::Serving;
+    }
+
+    /// Halts the primary of `term`. Returns whether this node is that primary.
+    pub fn refuse_service(&mut self, term: u64, message: String, wait: WaitStatus) -> bool {
+        let is_primary = self
+            .get_tracker()
+            .is_some_and(|tracker| tracker.term == term);
+        if let (true, None, Some(database)) = (is_primary, &self.halt, &self.database) {
+            tracing::error!("{message}");
+            database.end_epoch();
+            (self.halt, self.wait) = (Some(Unavailable::Refused(message)), Some(wait));
+        }
+        is_primary
+    }
+
+    /// Leaves the next election to the other voters.
+    pub fn decline_role(&mut self, until: Duration, abstains_until: Duration) {
+        (self.declines_role_until, self.abstains_until) = (until, abstains_until);
+    }
+
+    /// Records that another node is the primary.
+    pub fn end_resumption(&mut self) {
+        self.is_resuming = false;
+    }
+
+    pub fn announce_stop(&mut self) {
+        self.is_stopping = true;
+    }
+
+    pub fn shut_down(&mut self) {
+        self.halt = Some(Unavailable::Loading("the node is shutting down".to_owned()));
+    }
+
+    /// A halted primary keeps the wait that says how to end the halt.
+    pub fn set_wait(&mut self, wait: Option<WaitStatus>) {
+        if self.get_tracker().is_none() || self.halt.is_none() {
+            self.wait = wait;
+        }
+    }
+}
+
+/// The transitions of a follower.
+impl Shared {
+    /// Records that the upstream at `address` has accepted this node.
+    pub fn accept_upstream(&mut self, address: &str, requires_seed: bool) {
+        // A halt can last any time, and `serving` tells operators that the node has caught up.
+        if self.halt.take().is_some() && self.phase == Phase::Serving {
+            self.phase = Phase::CatchingUp { is_readable: true };
+        }
+        if !requires_seed && matches!(self.phase, Phase::Reseeding(_)) {
+            self.phase = Phase::LOADING;
+        }
+        (self.upstream.address, self.upstream.error) = (Some(address.to_owned()), None);
+        self.upstream.awaited_members.clear();
+    }
+
+    pub fn close_upstream(&mut self) {
+        self.upstream.address = None;
+        if let Some(database) = &self.database {
+            database.set_awaited_by_primary(false);
+        }
+    }
+
+    /// Records why the node is not streaming. The same failure repeats with each attempt, and is
+    /// logged once.
+    pub fn record_upstream_error(&mut self, message: String, halt: Option<Unavailable>) {
+        match halt {
+            _ if self.get_tracker().is_some() => return,
+            Some(halt) if self.halt.as_ref() != Some(&halt) => {
+                tracing::error!("stopped streaming: {message}");
+                self.halt = Some(halt);
+            }
+            None if self.upstream.error.is_none() => tracing::warn!("{message}"),
+            _ => {}
+        }
+        self.upstream.error = Some(message);
+    }
+
+    pub fn set_awaited_members(&mut self, members: Vec<Peer>) {
+        self.upstream.awaited_members = members;
+    }
+
+    pub fn set_ancestors(&mut self, ancestors: Vec<Peer>) {
+        self.upstream.ancestors = ancestors;
+    }
+
+    pub fn record_heartbeat(&mut self, now: Duration, heartbeat: &Heartbeat) {
+        if heartbeat.has_quorum {
+            self.upstream.primary_contact_at = Some(now);
+            self.has_joined_primary = true;
+        }
+        if let Some(mark) = heartbeat.mark {
+            self.lag.add_mark(mark, self.get_applied_lsn());
+        }
+    }
+
+    pub fn record_unconfirmed_mark(&mut self, mark: Mark) {
+        self.unconfirmed_lag.add_mark(mark, self.get_applied_lsn());
+    }
+
+    /// `None` makes the node grant pre-votes at once.
+    pub fn set_primary_contact_time(&mut self, time: Option<Duration>) {
+        self.upstream.primary_contact_at = time;
+    }
+
+    pub fn record_primary_outage(&mut self, now: Duration, is_down: bool) {
+        let since = &mut self.upstream.primary_down_since;
+        *since = is_down.then(|| since.unwrap_or(now));
+    }
+
+    pub fn record_seed_progress(&mut self, progress: SeedProgress) {
+        self.phase = Phase::Reseeding(progress);
+    }
+
+    pub fn set_unapplied_seed(&mut self, has_unapplied_seed: bool) {
+        self.has_unapplied_seed = has_unapplied_seed;
+    }
+
+    /// Ends a seed, whether it has succeeded or not.
+    pub fn end_seed(&mut self, is_readable: bool) {
+        self.phase = Phase::CatchingUp { is_readable };
+    }
+
+    /// Records that the uncommitted frames after `fork_lsn` were removed.
+    pub fn record_cut(&mut self, fork_lsn: Lsn) {
+        self.recovered_lsn = self.recovered_lsn.min(fork_lsn);
+        // A follower that was compared with the old frames must not get the new quorum LSN.
+        self.stream_generation += 1;
     }
 
     /// Makes a follower catch up again, because its state belongs to a replaced history.
@@ -223,105 +417,238 @@ impl Shared {
         self.phase = Phase::LOADING;
         (self.lag, self.unconfirmed_lag) = Default::default();
     }
+}
 
-    /// Forgets what belongs to the previous role.
-    pub fn set_role(&mut self, role: Role) {
-        self.role = role;
-        self.stream_generation += 1;
-        self.ancestors.clear();
-        self.is_campaigning = false;
-        (self.wait_reason, self.primary_down_since) = (None, None);
-        (self.halt, self.connection_error, self.primary_contact_at) = (None, None, None);
+/// Queries.
+impl Shared {
+    pub fn get_database(&self) -> Option<&Arc<Database>> {
+        self.database.as_ref()
     }
 
-    pub fn get_membership(&self) -> Option<Membership> {
-        let memberships = self.database.as_ref()?.get_memberships();
-        memberships.last().map(|logged| logged.membership.clone())
+    /// Returns the tracker if the node is the primary.
+    pub fn get_tracker(&self) -> Option<&Arc<QuorumTracker>> {
+        match &self.duty {
+            Duty::Primary(tracker) => Some(tracker),
+            Duty::Follower | Duty::Candidate => None,
+        }
     }
 
-    pub fn derive_access(&self, options: &NodeOptions) -> Access {
-        // The state of a halted follower is still that of the primary at some LSN.
-        let may_read = match self.role {
-            Role::Primary => self.phase.is_readable() && self.halt.is_none(),
-            Role::Follower => self.phase.is_readable() || options.allow_stale_reads,
-        };
-        let loading = Unavailable::Loading(self.describe_progress(options).unwrap_or_default());
-        let unavailable = self.halt.clone().unwrap_or(loading);
-        let readable = self
-            .database
-            .clone()
-            .filter(|_| may_read)
-            .ok_or_else(|| unavailable.clone());
-        let primary_address = self.get_primary_address(options);
-        let writable = match (self.role, &self.phase) {
-            (Role::Primary, Phase::Serving) => readable.clone(),
-            (Role::Primary, _) => Err(unavailable),
-            (Role::Follower, phase) if self.is_resuming && !phase.is_readable() => Err(unavailable),
-            (Role::Follower, _) if primary_address == options.advertise_address => {
-                Err(Unavailable::Loading("the primary is changing".to_owned()))
+    pub fn get_membership(&self) -> Option<Arc<LoggedMembership>> {
+        self.database.as_ref()?.get_membership()
+    }
+
+    pub fn get_phase(&self) -> Phase {
+        self.phase
+    }
+
+    pub fn get_halt(&self) -> Option<&Unavailable> {
+        self.halt.as_ref()
+    }
+
+    pub fn get_stream_generation(&self) -> u64 {
+        self.stream_generation
+    }
+
+    pub fn get_applied_lsn(&self) -> Lsn {
+        (self.database.as_deref()).map_or(0, Database::get_applied_lsn)
+    }
+
+    pub fn get_led_term(&self) -> Option<u64> {
+        self.led_term
+    }
+
+    pub fn get_vote(&self) -> Option<(u64, ProcessId)> {
+        self.vote.map(|(vote, _)| vote)
+    }
+
+    pub fn get_ancestors(&self) -> &[Peer] {
+        &self.upstream.ancestors
+    }
+
+    pub fn get_upstream_address(&self) -> Option<&String> {
+        self.upstream.address.as_ref()
+    }
+
+    pub fn get_upstream_error(&self) -> Option<&String> {
+        self.upstream.error.as_ref()
+    }
+
+    pub fn get_primary_contact_time(&self) -> Option<Duration> {
+        self.upstream.primary_contact_at
+    }
+
+    pub fn get_primary_downtime(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.upstream.primary_down_since.unwrap_or(now))
+    }
+
+    /// Returns the tracker of the lag, and that of the unconfirmed lag.
+    pub(super) fn get_lag_trackers(&mut self) -> (&mut LagTracker, &mut LagTracker) {
+        (&mut self.lag, &mut self.unconfirmed_lag)
+    }
+
+    pub fn has_wait(&self, wait: Option<&WaitStatus>) -> bool {
+        self.wait.as_ref() == wait
+    }
+
+    pub fn has_applied_recovered_log(&self) -> bool {
+        self.get_applied_lsn() >= self.recovered_lsn
+    }
+
+    pub fn has_unapplied_seed(&self) -> bool {
+        self.has_unapplied_seed
+    }
+
+    pub fn has_joined_primary(&self) -> bool {
+        self.has_joined_primary
+    }
+
+    pub fn is_candidate(&self) -> bool {
+        matches!(self.duty, Duty::Candidate)
+    }
+
+    pub fn is_resuming(&self) -> bool {
+        self.is_resuming
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.is_stopping
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.phase == Phase::Serving && self.halt.is_none()
+    }
+
+    pub fn is_synchronous(&self) -> bool {
+        (self.database.as_deref()).is_some_and(Database::is_synchronous)
+    }
+
+    pub fn declines_role(&self, now: Duration) -> bool {
+        self.is_stopping || now < self.declines_role_until
+    }
+
+    /// See [`MemberState::has_live_primary`](crate::protocol::MemberState::has_live_primary).
+    pub fn has_live_primary(&self, now: Duration, timings: &ReplicationTimings) -> bool {
+        let timeout = timings.election_timeout;
+        match &self.duty {
+            Duty::Primary(tracker) => self.halt.is_none() && tracker.has_quorum(now, timeout),
+            Duty::Candidate => true,
+            // A candidate gets a moment to win, but a split vote must not cost a whole timeout.
+            Duty::Follower => {
+                self.vote.is_some_and(|(_, time)| now < time + timeout / 5)
+                    || now < self.abstains_until
+                    || (self.upstream.primary_contact_at)
+                        .is_some_and(|time| now < time + timings.get_silence_timeout())
             }
-            (Role::Follower, _) => Err(Unavailable::ReadOnly { primary_address }),
-        };
-        Access { readable, writable }
+        }
+    }
+
+    /// Returns the role that clients see. A former primary keeps it while no other node can win.
+    pub fn get_role(&self) -> Role {
+        let is_only_candidate =
+            || (self.get_membership()).is_none_or(|logged| needs_last_primary(&logged.membership));
+        match self.get_tracker().is_some() || (self.is_resuming && is_only_candidate()) {
+            true => Role::Primary,
+            false => Role::Follower,
+        }
+    }
+
+    pub fn get_state(&self) -> State {
+        match self.phase {
+            _ if self.halt.is_some() => State::Halted,
+            Phase::Recovering => State::Recovering,
+            Phase::WaitingForQuorum { .. } => State::WaitingForFollowers,
+            Phase::CatchingUp { .. } if self.is_resuming => State::WaitingForFollowers,
+            Phase::CatchingUp { .. } => State::CatchingUp,
+            Phase::Reseeding(_) => State::Reseeding,
+            Phase::Serving => State::Serving,
+        }
     }
 
     /// A follower that has never been connected knows only its configured upstream.
     pub fn get_primary_address(&self, options: &NodeOptions) -> String {
-        (self.ancestors.first().map(|primary| &primary.address))
-            .or(options
-                .follow
-                .as_ref()
-                .filter(|_| self.role == Role::Follower))
-            .unwrap_or(&options.advertise_address)
-            .clone()
+        (self
+            .upstream
+            .ancestors
+            .first()
+            .map(|primary| &primary.address))
+        .or((options.follow.as_ref()).filter(|_| self.get_role() == Role::Follower))
+        .unwrap_or(&options.advertise_address)
+        .clone()
     }
 
-    /// Returns the steps that end the halt, if a follower has halted this primary.
-    pub fn get_halt_advice(&self) -> Option<&'static str> {
-        (self.role == Role::Primary && matches!(self.halt, Some(Unavailable::Refused(_)))).then_some(
-            "this primary is halted, because a follower holds frames that it lacks; restart it on \
-             a disk that has them, or to give up those frames, stop the followers that hold them, move \
-             their data directories away, restart this primary, and then run `waybill member \
-             remove --lost` for each of them",
-        )
-    }
-
-    pub fn describe_progress(&self, options: &NodeOptions) -> Option<String> {
-        if let Some(advice) = self.get_halt_advice() {
-            return Some(advice.to_owned());
+    pub fn get_wait(&self, options: &NodeOptions) -> Option<WaitStatus> {
+        let Upstream {
+            awaited_members,
+            error,
+            ..
+        } = &self.upstream;
+        if let (None, [_, ..], Some(error)) = (&self.wait, &awaited_members[..], error) {
+            return Some(WaitStatus::for_nodes(
+                WaitReason::Followers,
+                awaited_members.clone(),
+                error,
+            ));
         }
-        Some(match &self.phase {
-            Phase::Serving => return self.wait_reason.clone(),
-            Phase::WaitingForQuorum { .. } | Phase::CatchingUp { .. }
-                if self.wait_reason.is_some() =>
-            {
-                return self.wait_reason.clone();
-            }
-            Phase::Recovering => "recovering from the checkpoint and the log".to_owned(),
-            Phase::WaitingForFollowers(check) => check.describe_wait(),
-            Phase::WaitingForQuorum { .. } => match self.get_membership() {
-                Some(membership) if membership.is_synchronous() => format!(
-                    "waiting for {} followers to sync the epoch frame",
-                    membership.sync_follower_count
+        let (reason, message) = match self.phase {
+            Phase::Recovering => (
+                WaitReason::Recovery,
+                "recovering from the checkpoint and the log".to_owned(),
+            ),
+            Phase::Reseeding(progress) => (
+                WaitReason::Reseed,
+                format!(
+                    "re-seeding: copied {} of {} checkpoint bytes",
+                    progress.copied_bytes, progress.total_bytes
                 ),
-                _ => "logging the epoch frame".to_owned(),
-            },
-            Phase::CatchingUp { .. } if self.is_resuming => {
-                "waiting for the other voters".to_owned()
+            ),
+            Phase::Serving => return self.wait.clone(),
+            _ if self.wait.is_some() => return self.wait.clone(),
+            Phase::WaitingForQuorum { .. } => (
+                WaitReason::Election,
+                "waiting for the voters to sync the epoch frame".to_owned(),
+            ),
+            Phase::CatchingUp { .. } if self.is_resuming => (
+                WaitReason::Election,
+                "waiting for the election of a primary".to_owned(),
+            ),
+            Phase::CatchingUp { .. } => (
+                WaitReason::CatchUp,
+                format!(
+                    "{}; without --allow-stale-reads, reads wait until this node holds all that the \
+                     primary {} had acknowledged at its start",
+                    match &self.upstream.address {
+                        Some(address) => format!("catching up with {address}"),
+                        None => "waiting for an upstream to catch up with".to_owned(),
+                    },
+                    self.get_primary_address(options)
+                ),
+            ),
+        };
+        Some(WaitStatus::new(reason, message))
+    }
+
+    pub(super) fn derive_access(&self, options: &NodeOptions) -> Access {
+        let role = self.get_role();
+        // The state of a halted follower is still that of the primary at some LSN.
+        let may_read = match role {
+            Role::Primary => self.phase.is_readable() && self.halt.is_none(),
+            Role::Follower => self.phase.is_readable() || options.allow_stale_reads,
+        };
+        let wait = self.get_wait(options);
+        let loading = Unavailable::Loading(wait.map(|wait| wait.message).unwrap_or_default());
+        let unavailable = self.halt.clone().unwrap_or(loading);
+        let readable =
+            (self.database.clone().filter(|_| may_read)).ok_or_else(|| unavailable.clone());
+        let primary_address = self.get_primary_address(options);
+        let writable = match &self.duty {
+            Duty::Primary(_) if self.phase == Phase::Serving => readable.clone(),
+            Duty::Primary(_) => Err(unavailable),
+            _ if self.is_resuming && !self.phase.is_readable() => Err(unavailable),
+            _ if primary_address == options.advertise_address => {
+                Err(Unavailable::Loading("the primary is changing".to_owned()))
             }
-            Phase::CatchingUp { .. } => format!(
-                "{}; without --allow-stale-reads, reads wait until this node holds all that the \
-                 primary {} had acknowledged at its start",
-                match &self.upstream_address {
-                    Some(address) => format!("catching up with {address}"),
-                    None => "waiting for an upstream to catch up with".to_owned(),
-                },
-                self.get_primary_address(options)
-            ),
-            Phase::Reseeding(progress) => format!(
-                "re-seeding: copied {} of {} checkpoint bytes",
-                progress.copied_bytes, progress.total_bytes
-            ),
-        })
+            _ => Err(Unavailable::ReadOnly { primary_address }),
+        };
+        Access { readable, writable }
     }
 }

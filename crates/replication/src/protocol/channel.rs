@@ -9,21 +9,18 @@
 //! is used before the header checksum has been verified. The receiver of a message verifies its
 //! attachment.
 //!
-//! The caller's first message has its oldest version, and names its newest. The answer has the
-//! newest version that both support, which the caller then uses too. The header never changes, so
-//! releases without a common version can name each other's.
+//! The header never changes, so releases with different versions can name each other's.
 
 use std::collections::VecDeque;
 use std::io::IoSlice;
-use std::ops::RangeInclusive;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Message;
 
-/// The protocol versions that this release supports. Version 3 only adds messages.
-pub const PROTOCOL_VERSIONS: RangeInclusive<u32> = 2..=3;
+/// The protocol version of this release. All nodes of a cluster must have the same.
+pub const PROTOCOL_VERSION: u32 = 4;
 
 const HEADER_BYTES: usize = 20;
 const MAX_BODY_BYTES: usize = 4 << 20;
@@ -41,10 +38,8 @@ pub enum DecodeError {
     Checksum(&'static str),
     /// The peer runs an incompatible release.
     #[error(
-        "the peer uses replication protocol version {0}, but this release supports versions {first} \
-         to {last}; run compatible releases on all nodes",
-        first = PROTOCOL_VERSIONS.start(),
-        last = PROTOCOL_VERSIONS.end()
+        "the peer uses replication protocol version {0}, but this release uses version \
+         {PROTOCOL_VERSION}; run the same release on all nodes"
     )]
     Version(u32),
     /// A length exceeds its limit.
@@ -173,7 +168,7 @@ impl Decoder {
         if compute_checksum(&header[..HEADER_BYTES - 4]) != header_checksum {
             return Err(DecodeError::Checksum("header"));
         }
-        if !PROTOCOL_VERSIONS.contains(&version) {
+        if version != PROTOCOL_VERSION {
             return Err(DecodeError::Version(version));
         }
         if body_length > MAX_BODY_BYTES || attachment_length > self.max_attachment_bytes {
@@ -209,21 +204,9 @@ pub struct OutputQueue {
     chunks: VecDeque<Bytes>,
     queued_bytes: usize,
     sent_bytes: u64,
-    negotiated_version: Option<u32>,
 }
 
 impl OutputQueue {
-    /// Uses the newest supported version through `max_peer_version` for all later messages.
-    pub fn negotiate_version(&mut self, max_peer_version: u32) {
-        let (first, last) = PROTOCOL_VERSIONS.into_inner();
-        self.negotiated_version = Some(max_peer_version.clamp(first, last));
-    }
-
-    /// Returns whether the peer is known to support protocol `version`.
-    pub fn supports_version(&self, version: u32) -> bool {
-        self.negotiated_version >= Some(version)
-    }
-
     /// Queues a message without an attachment.
     pub fn push_message(&mut self, message: &Message) {
         self.push_message_with_attachment(message, Vec::new());
@@ -238,10 +221,7 @@ impl OutputQueue {
         let attachment_length: usize = parts.iter().map(Bytes::len).sum();
         let (fields, header_checksum) = header.split_at_mut(HEADER_BYTES - 4);
         let mut unwritten = &mut *fields;
-        unwritten.put_u32_le(
-            self.negotiated_version
-                .unwrap_or(*PROTOCOL_VERSIONS.start()),
-        );
+        unwritten.put_u32_le(PROTOCOL_VERSION);
         unwritten.put_u32_le(body.len() as u32);
         unwritten.put_u32_le(attachment_length as u32);
         unwritten.put_u32_le(compute_checksum(body));

@@ -1,32 +1,22 @@
 //! The messages with which nodes find a primary and elect one. Each request has a connection of its
 //! own, and each answer is the whole state of the answering node.
 
-use std::time::Duration;
+use serde::{Deserialize, Serialize};
+use waybill_engine::{Epoch, NodeId, Peer, ProcessId, is_same_generation};
+use waybill_wal::Lsn;
 
-use serde::{Deserialize, Deserializer, Serialize};
-use waybill_engine::{Peer, ProcessId};
-use waybill_wal::{LogPosition, Lsn};
-
-use super::FollowerSet;
-
-/// One run of a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Process {
-    /// Identifies the run.
-    pub id: ProcessId,
-    /// Whether the operator has declared its data directory current.
-    pub is_trusted: bool,
-}
+use super::{EpochIdentity, find_epoch_end};
+use crate::Role;
 
 /// What a node is asked to do before it answers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Action {
     /// Nothing.
     Describe,
+    /// A primary makes this follower a voter, because an operator is promoting it.
+    Enroll(NodeId),
     /// A primary holds back new writes for a while, and finishes those in flight.
     PauseWrites,
-    /// Store the caller's set. It reaches a follower whose stream does not come from the caller.
-    StoreFollowers(FollowerSet),
     /// Enter the term of the ballot, and vote for its candidate if that is safe.
     Vote(Ballot),
     /// Write and sync a temporary file, so that the time of the answer shows the disk's speed.
@@ -38,9 +28,6 @@ pub enum Action {
     },
     /// Keep the connection open after the answer, so that its end shows the exit of the process.
     WatchExit,
-    /// Accept nothing more on a connection that may lead to an earlier process of the starting
-    /// primary, whose process is given. Since protocol version 3.
-    ConfirmPosition(ProcessId),
 }
 
 /// A candidate's request for votes.
@@ -54,12 +41,14 @@ pub struct Ballot {
     pub process_id: ProcessId,
     /// The candidate's durable log.
     pub log: LogRank,
-    /// The LSN of the candidate's epoch frame, if the promotion may discard commits.
-    pub jump_lsn: Option<Lsn>,
+    /// The members in that log.
+    pub members: MemberList,
+    /// The supporters of a forced promotion, which vote even on a copied directory.
+    pub forced_process_ids: Vec<ProcessId>,
 }
 
 /// How advanced a log is. The order of the fields is the order of comparison.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogRank {
     /// The term of the last frame.
     pub term: u64,
@@ -67,26 +56,43 @@ pub struct LogRank {
     pub lsn: Lsn,
 }
 
-/// A vote that a node has cast.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Vote {
-    /// The term of the election.
-    pub term: u64,
-    /// The node that got the vote. No log may name it, so only this records its address.
-    pub candidate: Peer,
-    /// The process that got the vote. Another one with the same node id may have a shorter log.
-    pub process_id: ProcessId,
+/// The members in one membership. A follower stores them at once, however far behind its log is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberList {
+    /// The frame of the membership.
+    pub rank: LogRank,
+    /// The members.
+    pub peers: Vec<Peer>,
+    /// Whether replication is asynchronous, so that a restarted primary needs the vote of each.
+    pub is_required: bool,
 }
 
-/// The role of a node, as far as others can rely on it.
+impl MemberList {
+    /// Returns whether `node_id` is a member.
+    pub fn contains(&self, node_id: NodeId) -> bool {
+        self.peers.iter().any(|peer| peer.node_id == node_id)
+    }
+}
+
+/// The last frame that a node knows to be committed. Clients may have seen it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ReportedRole {
-    /// A primary that accepts followers, or is about to.
-    Primary,
-    /// A primary that is recovering, or whose disk may be outdated.
-    UnreadyPrimary,
-    /// A follower or a candidate.
-    Follower,
+pub struct CommittedFrame {
+    /// The epoch of the frame.
+    pub epoch: EpochIdentity,
+    /// Its LSN.
+    pub lsn: Lsn,
+}
+
+impl CommittedFrame {
+    /// Returns whether the log with `epochs`, which ends at `last_lsn`, lacks this frame, although no
+    /// forced promotion has given it up. The last one that accepted a loss has `accepted_loss_term`.
+    pub fn is_lost_in(self, epochs: &[Epoch], last_lsn: Lsn, accepted_loss_term: u64) -> bool {
+        let end_lsn = find_epoch_end(epochs, Some(self.epoch.id));
+        let log_term = epochs.last().map_or(0, |epoch| epoch.term);
+        end_lsn.is_none_or(|end_lsn| end_lsn.min(last_lsn) < self.lsn)
+            && is_same_generation(self.epoch.term, log_term)
+            && accepted_loss_term <= self.epoch.term
+    }
 }
 
 /// What a node tells its peers about itself.
@@ -95,65 +101,49 @@ pub struct MemberState {
     /// The node.
     pub peer: Peer,
     /// Its process.
-    pub process: Process,
-    /// Its role.
-    pub role: ReportedRole,
+    pub process_id: ProcessId,
+    /// Its failure domain.
+    pub zone: Option<String>,
+    /// Its role. A candidate and a halted primary report [`Role::Follower`].
+    pub role: Role,
     /// The highest term that it has seen, or 0 if it has no database.
     pub term: u64,
-    /// Its last vote for each candidate that may be a primary which its log does not name.
-    pub votes: Vec<Vote>,
-    /// The highest [`Ballot::jump_lsn`] that it has voted for.
-    pub jump_lsn: Lsn,
+    /// The last term that its directory has won.
+    pub led_term: u64,
+    /// Whether this very process has won `led_term`, and so holds all that was acknowledged in it.
+    pub has_led: bool,
+    /// Whether its disk may lack commits that it has acknowledged in the term of `log`.
+    pub has_lost_frames: bool,
+    /// The term and the candidate's process of the last vote that this process has granted.
+    pub vote: Option<(u64, ProcessId)>,
     /// Its log, or `None` if it cannot vote at present.
     pub log: Option<LogRank>,
+    /// Whether it has no database, and so holds no frame.
+    pub is_empty: bool,
     /// The epoch of the last frame in `log`.
     pub epoch_id: Option<u64>,
+    /// The last frame that it knows to be committed.
+    pub committed: Option<CommittedFrame>,
     /// The last frame that it has replayed.
     pub applied_lsn: Lsn,
+    /// Whether its directory is a file-level copy, which votes only in a forced promotion.
+    pub is_copy: bool,
+    /// Whether the operator has declared its directory current.
+    pub is_trusted: bool,
     /// Whether it serves reads.
     pub is_serving: bool,
-    /// Whether commits wait for followers, according to its log.
-    pub is_synchronous: bool,
     /// Whether it is, or has recently heard from, a primary that can commit, or expects one from
     /// an election in progress.
     pub has_live_primary: bool,
     /// Whether it would be a poor primary: it is stopping, its disk is low, it awaits a checkpoint
     /// past log damage, or it has just resigned.
     pub declines_role: bool,
+    /// Whether it was the primary when it last stopped, and has found no successor since.
+    pub is_resuming: bool,
+    /// The last primary or candidate that it knows.
+    pub primary: Option<Peer>,
+    /// The newest members that it knows.
+    pub members: MemberList,
     /// The members that have given it another address than its log names.
     pub moved_peers: Vec<Peer>,
-    /// Whether it was the primary when it last stopped, and is about to lead again.
-    pub is_resuming: bool,
-    /// The last set that it has made as the primary, or received from one.
-    pub followers: FollowerSet,
-    /// How much longer an asynchronous primary may rely on the last answer of this node.
-    pub remaining_lease: Duration,
-    /// The end of its log after a repair without a witness, once it has voted for an LSN jump.
-    /// Earlier releases neither send nor read the fields from here on, which must end the message.
-    #[serde(deserialize_with = "decode_trailing_field")]
-    pub repaired_end: Option<LogPosition>,
-    /// If it has led the term of `log` and has stepped down: each set of followers of which a
-    /// majority could then promote a node without it. Its log may name only the last one.
-    #[serde(deserialize_with = "decode_trailing_field")]
-    pub voter_sets: Vec<Vec<Peer>>,
-    /// Whether it runs on a copy that the operator has declared current, and that no primary has
-    /// confirmed since.
-    #[serde(deserialize_with = "decode_trailing_field")]
-    pub is_trusted_copy: bool,
-    /// `false` for a node of an earlier release, whose `repaired_end` is unknown.
-    #[serde(deserialize_with = "decode_trailing_field")]
-    pub reports_repaired_end: bool,
-}
-
-pub(super) fn decode_trailing_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
-    deserializer: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(deserializer).unwrap_or_default())
-}
-
-impl MemberState {
-    /// Returns whether the node has no database, and so holds no frame.
-    pub fn is_empty(&self) -> bool {
-        self.term == 0
-    }
 }

@@ -21,6 +21,8 @@ pub struct UpstreamHistory<'a> {
     pub term: u64,
     /// All epochs of the log, oldest first.
     pub epochs: &'a [Epoch],
+    /// The last term whose promotion has accepted the loss of commits, or 0.
+    pub accepted_loss_term: u64,
     /// The LSN before the first retained frame.
     pub start_lsn: Lsn,
     /// The last durable LSN.
@@ -88,9 +90,16 @@ pub fn decide_handshake(upstream: &UpstreamHistory, follower: Option<&History>) 
     let epoch_end_lsn = find_epoch_end(upstream.epochs, follower.epoch.map(|epoch| epoch.id));
     // The upstream's log is that of a later primary, which holds every frame that has committed.
     if follower_log_term < upstream_log_term && epoch_end_lsn.is_none_or(|end_lsn| lsn > end_lsn) {
+        let accepted_loss_term = upstream.accepted_loss_term;
+        let lost_frame = (follower.committed)
+            .filter(|frame| frame.is_lost_in(upstream.epochs, Lsn::MAX, accepted_loss_term));
+        if let Some(frame) = lost_frame.filter(|_| !is_relay) {
+            return reject(CloseReason::Forked { lsn: frame.lsn }, true);
+        }
         return reject(
             CloseReason::Diverged {
                 epochs: upstream.epochs.to_vec(),
+                accepted_loss_term,
             },
             false,
         );

@@ -5,7 +5,7 @@
 //!   Hello                    ->
 //!                            <-     Accept, then SeedOffer if the follower needs a seed; or Close
 //!   SeedRequest              ->
-//!                            <-     Ancestors, Followers, Heartbeat, Frames, FileChunk ...
+//!                            <-     Ancestors, Members, Heartbeat, Frames, FileChunk ...
 //!   Report, Descendants ..., ->
 //!   SeedVerified
 //!
@@ -21,13 +21,12 @@ use serde::{Deserialize, Serialize};
 use waybill_engine::Epoch;
 use waybill_wal::{DatabaseId, LogPosition, Lsn};
 
-use super::FollowerSet;
-use super::election::decode_trailing_field;
-use super::{Action, MemberState, Process};
-use crate::{NodeId, Peer, Role};
+use super::{Action, CommittedFrame, MemberList, MemberState};
+use crate::wait::{format_loss_advice, join_addresses};
+use crate::{NodeId, Peer, ProcessId, Role};
 
 /// Microseconds on one node's monotonic clock. Negative for a time before that clock's origin.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Timestamp(pub i64);
 
 impl Timestamp {
@@ -51,8 +50,6 @@ pub enum Message {
     Hello(Hello),
     /// The upstream accepts the follower.
     Accept {
-        /// The newest protocol version of the upstream.
-        max_protocol_version: u32,
         /// The upstream.
         node_id: NodeId,
         /// Its role.
@@ -92,8 +89,6 @@ pub enum Message {
     SeedVerified,
     /// The first and only message of a call.
     Request {
-        /// The newest protocol version of the caller.
-        max_protocol_version: u32,
         /// The database of the caller. Another database's node does not answer.
         database_id: DatabaseId,
         /// The caller.
@@ -106,28 +101,24 @@ pub enum Message {
     },
     /// The answer to a `Request`.
     Response(Box<MemberState>),
-    /// The current followers of the primary that sends this.
-    Followers(FollowerSet),
+    /// The newest members that the upstream knows. The follower stores them.
+    Members(MemberList),
     /// The nodes that stream through the follower that sends this. Each may move to the primary.
     Descendants(Vec<Peer>),
-    /// A mark that holds only for an asynchronous primary whose lease has expired. It ends the
-    /// catch-up of a cascaded follower, but bounds no lag. Since protocol version 3.
+    /// A mark of an asynchronous primary that no quorum has confirmed. It ends the catch-up of a
+    /// cascaded follower, but bounds no lag.
     UnconfirmedMark(Mark),
 }
 
 /// Introduces a follower.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
-    /// The newest protocol version of the follower.
-    pub max_protocol_version: u32,
     /// The follower.
     pub follower: Peer,
     /// Its process.
-    pub process: Process,
-    /// The nodes that stream through it. The upstream may be waiting for one that has moved.
-    pub descendants: Vec<Peer>,
-    /// The last set that it has received from a primary.
-    pub followers: FollowerSet,
+    pub process_id: ProcessId,
+    /// Its failure domain.
+    pub zone: Option<String>,
     /// The follower's clock.
     pub sent_at: Timestamp,
     /// What the follower has stored, or `None` if it has no database.
@@ -170,7 +161,6 @@ pub struct CopyRequest {
 
 impl CopyRequest {
     /// Asks for the position of `lsn`, which is the `stream_after` of the offer if the log holds it.
-    /// A node of an earlier release takes the checksum 0 for that of another history.
     pub fn for_position(database_id: DatabaseId, lsn: Lsn) -> Self {
         Self {
             database_id: Some(database_id),
@@ -200,6 +190,8 @@ pub struct History {
     pub position: LogPosition,
     /// The epoch of that frame. An epoch has one predecessor, so it implies all earlier epochs.
     pub epoch: Option<EpochIdentity>,
+    /// The last frame that the node knows to be committed.
+    pub committed: Option<CommittedFrame>,
 }
 
 /// Identifies one run of a primary.
@@ -238,7 +230,7 @@ pub struct Heartbeat {
 }
 
 /// The progress of a follower.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     /// The follower's clock.
     pub sent_at: Timestamp,
@@ -248,13 +240,12 @@ pub struct Report {
     pub applied_lsn: Lsn,
     /// The `sent_at` of the last heartbeat that the follower has received.
     pub heartbeat_time: Option<Timestamp>,
-    /// The version of the last [`FollowerSet`] from this connection that the follower has stored.
-    pub followers_version: Option<u64>,
+    /// The LSN of the last [`MemberList`] from this connection that the follower has stored.
+    pub members_lsn: Option<Lsn>,
     /// Whether the follower has caught up and may become a voter.
     pub offers_vote: bool,
-    /// Whether its disk was cloned from another node. A clone is often temporary, so it becomes an
-    /// additional voter only on request.
-    pub is_clone: bool,
+    /// Whether the follower must not be a voter, because of `--no-vote` or its `--follow` address.
+    pub declines_vote: bool,
     /// Whether the follower has paused reading since its last report, because it could not keep up.
     pub has_paused: bool,
     /// Whether a read waits for a frame that has not arrived, so that the next send must not be delayed.
@@ -265,8 +256,6 @@ pub struct Report {
     pub downstream_backlog_bytes: u64,
     /// The last frame that its witness covers, while a restart would halt at damage before it. The
     /// follower votes for no log without that frame, but is no copy of those after `durable_lsn`.
-    /// Earlier releases neither send nor read this field, which must end the message.
-    #[serde(deserialize_with = "decode_trailing_field")]
     pub withheld_lsn: Option<Lsn>,
 }
 
@@ -292,6 +281,13 @@ pub enum CloseReason {
     /// A later connection may succeed.
     #[error("{0}")]
     Transient(String),
+    /// An asynchronous primary accepts a new follower once one of these members has stored its name.
+    #[error(
+        "the primary accepts a new follower once one of {} has recorded it, so that an old disk of the primary cannot overlook it{}",
+        join_addresses(.0),
+        format_loss_advice(.0)
+    )]
+    Unannounced(Vec<Peer>),
     /// The follower holds another database.
     #[error("foreign database: the follower holds {follower_id}, the upstream holds {upstream_id}")]
     Foreign {
@@ -311,6 +307,8 @@ pub enum CloseReason {
     Diverged {
         /// All epochs of the upstream, oldest first.
         epochs: Vec<Epoch>,
+        /// The last term whose promotion has accepted the loss of commits, or 0.
+        accepted_loss_term: u64,
     },
     /// The follower holds frames after the last one of the primary.
     #[error(
@@ -347,9 +345,7 @@ pub enum CloseReason {
     #[error("the follower returns to its configured upstream")]
     Moved,
     /// The follower's disk is a clone of another running node's, or its original.
-    #[error(
-        "another running process has the node id of the follower, so one disk is a clone; stop one of the two, or empty its data directory"
-    )]
+    #[error("another running process has the node id of the follower, so one disk is a clone")]
     DuplicateNodeId,
     /// A node that is empty, or holds another database, answers no request.
     #[error("this node does not hold database {0}")]

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use waybill_engine::{Database, Membership};
+use waybill_engine::Database;
 
 use super::Receiver;
 use crate::Role;
-use crate::failover::{Standing, find_standing, has_free_voter_slot};
+use crate::failover::{expects_enrollment, names_followers};
 use crate::node_state::Phase;
 
 /// A follower has caught up when it applies its upstream's quorum LSN this soon after learning it.
@@ -22,24 +22,28 @@ impl Receiver {
             (self.caught_up_at, self.next_report_at) = (Some(now), now);
         }
         if let Some(caught_up_at) = self.caught_up_at
-            && matches!(self.node.shared.lock().phase, Phase::CatchingUp { .. })
+            && matches!(self.node.get_shared().get_phase(), Phase::CatchingUp { .. })
             && (now >= caught_up_at + 2 * self.node.options.timings.heartbeat_interval
                 || !self.expects_enrollment(database))
             && (self.is_on_asynchronous_primary(now, database) || self.node.may_start_serving(now))
-            && !self.awaits_announcement(database)
+            && !self.awaits_membership(database)
+            && !self.node.get_shared().is_resuming()
         {
-            self.node.start_serving();
+            self.node.update_shared(|shared| shared.start_serving());
             tracing::info!(upstream = self.address, applied_lsn, "caught up");
         }
     }
 
-    /// Returns whether this cascaded follower has yet to see itself announced in the follower set.
-    /// Until then, an asynchronous primary would not accept it if its relay failed.
-    fn awaits_announcement(&self, database: &Database) -> bool {
-        let record = self.node.get_record();
+    /// Returns whether the log has yet to name this cascaded follower. Until then, an asynchronous
+    /// primary would not accept it if its relay failed.
+    fn awaits_membership(&self, database: &Database) -> bool {
+        let node_id = self.node.get_record().node_id;
         matches!(self.upstream, Some((_, Role::Follower)))
-            && !(database.is_synchronous() || self.node.process.is_trusted)
-            && !record.followers.is_announced(record.node_id)
+            && !self.node.options.trust_copied_directory
+            && database.get_membership().is_some_and(|logged| {
+                let mut members = logged.membership.list_members();
+                names_followers(&logged.membership) && members.all(|peer| peer.node_id != node_id)
+            })
     }
 
     /// Such a primary holds all that it has sent, even while too few voters bound its lag.
@@ -52,21 +56,10 @@ impl Receiver {
     /// Returns whether the primary is about to make this process a voter. The node waits briefly
     /// for that, so that an operator who sees it serving can count on its vote.
     fn expects_enrollment(&self, database: &Database) -> bool {
-        let memberships = database.get_memberships();
-        let is_pending = |membership: &Membership| match find_standing(
-            membership,
-            &self.node.get_peer(),
-            self.node.process,
-        ) {
-            Some((_, Standing::Confirmed)) => false,
-            Some((_, Standing::Restarted)) => membership.is_synchronous(),
-            Some(_) => true,
-            None => has_free_voter_slot(membership) && !self.node.get_record().is_clone,
-        };
+        let (voter, process_id) = (self.node.get_voter(), self.node.process_id);
         self.offers_vote(database)
-            && memberships
-                .iter()
-                .any(|logged| is_pending(&logged.membership))
+            && (database.get_membership())
+                .is_some_and(|logged| expects_enrollment(&logged.membership, &voter, process_id))
     }
 
     pub(super) fn offers_vote(&self, database: &Database) -> bool {
@@ -77,6 +70,6 @@ impl Receiver {
         (self.caught_up_at.is_some() || is_needed)
             && matches!(self.upstream, Some((_, Role::Primary)))
             && self.is_preferred_upstream
-            && !self.node.options.declines_vote
+            && !self.node.declines_vote()
     }
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use waybill_engine::DiskLevel;
 
 use crate::NodeState;
-use crate::protocol::{EpochIdentity, Hello, History, Message, PROTOCOL_VERSIONS, Purpose};
+use crate::log_view::{find_epoch, get_committed_frame};
+use crate::protocol::{Hello, History, Message, Purpose};
 
 /// Returns the first message of a connection.
 pub(crate) fn create_hello(
@@ -17,26 +18,20 @@ pub(crate) fn create_hello(
     let record = node.get_record();
     let history = node.get_database().zip(record.get_database_id());
     let history = history.map(|(database, database_id)| {
+        let committed = get_committed_frame(&database);
         let position = database.get_log().get_durable_position();
-        let epochs = database.get_epochs();
-        let epoch = epochs.iter().rfind(|epoch| epoch.first_lsn <= position.lsn);
-        let epoch = epoch.map(|epoch| EpochIdentity {
-            id: epoch.id,
-            term: epoch.term,
-        });
         History {
             database_id,
             term: record.term,
             position,
-            epoch,
+            epoch: find_epoch(&database, position.lsn),
+            committed,
         }
     });
     Message::Hello(Hello {
-        max_protocol_version: *PROTOCOL_VERSIONS.end(),
-        follower: node.get_peer(),
-        process: node.process,
-        descendants: node.list_descendants(),
-        followers: record.followers.clone(),
+        follower: node.get_follower_peer(),
+        process_id: node.process_id,
+        zone: node.options.zone.clone(),
         sent_at: now.into(),
         history,
         purpose,

@@ -13,7 +13,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::MutexGuard;
 use waybill_engine::DiskLevel;
 use waybill_store::Checkpoint;
 use waybill_vfs::StorageError;
@@ -21,12 +20,12 @@ use waybill_wal::{FrameBatch, Lsn};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::directory::remove_seed_directories;
-use crate::node_state::Phase;
 use crate::protocol::{
-    Channel, CloseReason, DecodeError, FollowerSet, Heartbeat, Message, SeedOffer, Timestamp,
+    Channel, CloseReason, DecodeError, Heartbeat, Hello, MemberList, Message, Purpose, SeedOffer,
+    Timestamp,
 };
 use crate::seed::{Seed, SeedFailure};
-use crate::{NodeId, NodeState, Peer, ProcessId, Role};
+use crate::{NodeId, NodeState, Peer, Role};
 pub(crate) use hello::create_hello;
 
 /// Why a connection ends.
@@ -56,8 +55,7 @@ pub(crate) struct Receiver {
     is_preferred_upstream: bool,
     /// The node that has accepted the follower, and its role.
     pub upstream: Option<(NodeId, Role)>,
-    /// The value of [`NodeState::confirmed_process_id`] when the connection was opened.
-    confirmed_process_id: Option<ProcessId>,
+    is_fetch: bool,
     stage: Stage,
     /// The last time at which a message had arrived or the follower was not reading.
     last_received_at: Duration,
@@ -73,10 +71,8 @@ pub(crate) struct Receiver {
     reported_descendants: Vec<Peer>,
     /// The appended LSN at the last report, if that report asked for further frames.
     reported_insufficient_lsn: Option<Lsn>,
-    /// See [`Report::followers_version`](crate::protocol::Report::followers_version).
-    followers_version: Option<u64>,
-    /// The rank of the follower set in the `Hello`, until the first set arrives.
-    hello_followers_rank: Option<(u64, u64)>,
+    /// See [`Report::members_lsn`](crate::protocol::Report::members_lsn).
+    members_lsn: Option<Lsn>,
     /// A quorum LSN of the upstream, and when it arrived.
     catch_up_target: Option<(Lsn, Duration)>,
     caught_up_at: Option<Duration>,
@@ -100,11 +96,14 @@ impl Receiver {
     ) -> Self {
         let mut channel = Channel::for_follower();
         channel.output.push_message(hello);
-        let confirmed_process_id = *node.confirmed_process_id.lock();
-        let hello_followers_rank = Some(node.get_record().followers.get_rank());
         Self {
-            confirmed_process_id,
-            hello_followers_rank,
+            is_fetch: matches!(
+                hello,
+                Message::Hello(Hello {
+                    purpose: Purpose::Fetch,
+                    ..
+                })
+            ),
             channel,
             address,
             node,
@@ -114,7 +113,7 @@ impl Receiver {
             reported: (0, None),
             reported_descendants: Vec::new(),
             reported_insufficient_lsn: None,
-            followers_version: None,
+            members_lsn: None,
             stage: Stage::AwaitingAccept,
             last_received_at: now,
             received_bytes: 0,
@@ -162,13 +161,12 @@ impl Receiver {
         self.has_paused |= is_paused;
         // A follower that does not read cannot tell whether the primary is silent.
         if is_paused && (self.last_heartbeat).is_some_and(|heartbeat| heartbeat.has_quorum) {
-            self.node.shared.lock().primary_contact_at = Some(now);
+            self.node.get_shared().set_primary_contact_time(Some(now));
         }
         if received_bytes != self.received_bytes || is_paused {
             self.received_bytes = received_bytes;
             self.last_received_at = now;
         }
-        drop(self.lock_position()?);
         while let Some((message, attachment)) = self.decode_message()? {
             self.handle_message(now, message, attachment, seed)?;
         }
@@ -218,14 +216,6 @@ impl Receiver {
         Ok(())
     }
 
-    /// Keeps the node from confirming its position. Fails if it has since this connection opened.
-    fn lock_position(&self) -> Result<MutexGuard<'_, Option<ProcessId>>, Interruption> {
-        let process_id = self.node.confirmed_process_id.lock();
-        (*process_id == self.confirmed_process_id)
-            .then_some(process_id)
-            .ok_or_else(|| Interruption::Connection("the primary has restarted".to_owned()))
-    }
-
     fn decode_message(&mut self) -> Result<Option<(Message, Bytes)>, Interruption> {
         self.channel
             .input
@@ -253,12 +243,8 @@ impl Receiver {
                     role,
                     term,
                     requires_seed,
-                    max_protocol_version,
                 },
-            ) => {
-                self.channel.output.negotiate_version(max_protocol_version);
-                self.handle_accept((node_id, role), term, requires_seed, seed)
-            }
+            ) => self.handle_accept((node_id, role), term, requires_seed, seed),
             (AwaitingOffer, Message::SeedOffer(offer)) => {
                 self.handle_offer(offer, &attachment, seed)
             }
@@ -288,16 +274,14 @@ impl Receiver {
             (CopyingFiles | Streaming, Message::Ancestors(ancestors)) => {
                 self.handle_ancestors(ancestors)
             }
-            (CopyingFiles | Streaming, Message::Followers(followers)) => {
-                self.handle_followers(now, followers)
+            (CopyingFiles | Streaming, Message::Members(members)) => {
+                self.handle_members(now, members)
             }
             (CopyingFiles | Streaming, Message::Heartbeat(heartbeat)) => {
                 self.handle_heartbeat(now, heartbeat, seed)
             }
             (CopyingFiles | Streaming, Message::UnconfirmedMark(mark)) => {
-                let mut shared = self.node.shared.lock();
-                let applied_lsn = shared.get_applied_lsn();
-                shared.unconfirmed_lag.add_mark(mark, applied_lsn);
+                self.node.get_shared().record_unconfirmed_mark(mark);
                 Ok(())
             }
             _ => Err(Interruption::Connection(
@@ -324,29 +308,10 @@ impl Receiver {
                 "the term {term} of the upstream is stale"
             )));
         }
-        if role == Role::Primary {
-            node.set_resumption(None);
-        }
-        // This also records the role and node id of a copied directory before it changes.
-        node.update_record(|record| {
-            record.term = record.term.max(term);
-            if node.options.follow.as_ref() == Some(&self.address) {
-                record.record_upstream(node_id, role);
-            }
-        })?;
+        node.accept_upstream(&self.address, (node_id, role, term), self.is_fetch)?;
         self.upstream = Some((node_id, role));
         let is_seed_abandoned = !requires_seed && seed.take().is_some();
-        node.update_shared(|shared| {
-            // A halt can last any time, and `serving` tells operators that the node has caught up.
-            if shared.halt.take().is_some() && matches!(shared.phase, Phase::Serving) {
-                shared.phase = Phase::CatchingUp { is_readable: true };
-            }
-            shared.connection_error = None;
-            shared.upstream_address = Some(self.address.clone());
-            if !requires_seed && matches!(shared.phase, Phase::Reseeding(_)) {
-                shared.phase = Phase::LOADING;
-            }
-        });
+        node.update_shared(|shared| shared.accept_upstream(&self.address, requires_seed));
         if is_seed_abandoned {
             remove_seed_directories(&*node.file_system, &node.options.data_directory)?;
         }
@@ -382,6 +347,7 @@ impl Receiver {
                 "the offered seed is foreign".to_owned(),
             ));
         }
+        self.record_lost_frames()?;
         let previous = seed.take();
         let seed = seed.insert(Seed::start(self.node.clone(), offer, checkpoint, previous)?);
         let progress = seed.get_progress();
@@ -392,7 +358,7 @@ impl Receiver {
             "copying a checkpoint"
         );
         self.node
-            .update_shared(|shared| shared.phase = Phase::Reseeding(progress));
+            .update_shared(|shared| shared.record_seed_progress(progress));
         let file_offsets = seed.get_file_offsets();
         self.channel
             .output
@@ -416,7 +382,7 @@ impl Receiver {
                 .get_database()
                 .expect("a streaming follower has a database");
             let batch = verify_after(database.get_appended_position())?;
-            let _position = self.lock_position()?;
+            self.record_lost_frames()?;
             database.append_frames(batch);
             database.advance_quorum_lsn(
                 self.last_heartbeat
@@ -445,33 +411,30 @@ impl Receiver {
             });
         }
         self.node
-            .update_shared(|shared| shared.ancestors = ancestors);
+            .update_shared(|shared| shared.set_ancestors(ancestors));
         Ok(())
     }
 
-    /// Stores the set and reports that. A relay's set can be older than the stored one, and so can
-    /// one of the primary that a `StoreFollowers` call has overtaken.
-    fn handle_followers(
-        &mut self,
-        now: Duration,
-        followers: FollowerSet,
-    ) -> Result<(), Interruption> {
-        let is_from_primary = matches!(self.upstream, Some((_, Role::Primary)));
-        let hello_rank = self.hello_followers_rank.take();
-        let mut reported_version = Some(followers.version);
-        self.node.update_record(|record| {
-            let stored_rank = record.followers.get_rank();
-            if !is_from_primary {
-                record.followers.adopt_if_later(&followers);
-            } else if followers.get_rank() >= stored_rank || hello_rank == Some(stored_rank) {
-                // The primary read its set after the `Hello`, so it is current even if a rollback
-                // has lowered its rank.
-                record.followers = followers;
-            } else {
-                reported_version = self.followers_version;
-            }
-        })?;
-        (self.followers_version, self.next_report_at) = (reported_version, now);
+    fn record_lost_frames(&self) -> Result<(), StorageError> {
+        match (
+            self.upstream,
+            self.node.get_record().led_term > 0 || self.is_fetch,
+        ) {
+            (Some((_, Role::Follower)), true) => (self.node.get_database())
+                .map_or(Ok(()), |database| self.node.record_lost_frames(&database)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Stores the list and reports that. A relay's list can be older than the stored one.
+    fn handle_members(&mut self, now: Duration, members: MemberList) -> Result<(), Interruption> {
+        let lsn = members.rank.lsn;
+        if matches!(self.upstream, Some((_, Role::Primary)))
+            || members.rank > self.node.get_members().rank
+        {
+            self.node.store_members(members)?;
+        }
+        (self.members_lsn, self.next_report_at) = (Some(lsn), now);
         Ok(())
     }
 
@@ -486,8 +449,8 @@ impl Receiver {
             self.catch_up_target
                 .get_or_insert((heartbeat.quorum_lsn, now));
         }
-        let mut shared = self.node.shared.lock();
-        match (seed, &shared.database) {
+        let mut shared = self.node.get_shared();
+        match (seed, shared.get_database()) {
             (Some(seed), _) => (seed.record_quorum_lsn(now, heartbeat.quorum_lsn))
                 .map_err(Interruption::SlowLink)?,
             (None, Some(database)) => {
@@ -496,14 +459,7 @@ impl Receiver {
             }
             (None, None) => {}
         }
-        shared.lease_granted_at = now;
-        if heartbeat.has_quorum {
-            shared.primary_contact_at = Some(now);
-        }
-        if let Some(mark) = heartbeat.mark {
-            let applied_lsn = shared.get_applied_lsn();
-            shared.lag.add_mark(mark, applied_lsn);
-        }
+        shared.record_heartbeat(now, &heartbeat);
         Ok(())
     }
 }

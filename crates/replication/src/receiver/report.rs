@@ -78,9 +78,9 @@ impl Receiver {
             withheld_lsn: is_withheld.then_some(durable_lsn),
             applied_lsn,
             heartbeat_time: self.reported.1,
-            followers_version: self.followers_version,
+            members_lsn: self.members_lsn,
             offers_vote,
-            is_clone: self.node.get_record().is_clone,
+            declines_vote: self.node.declines_vote(),
             has_paused: std::mem::take(&mut self.has_paused),
             needs_frames: self.reported_insufficient_lsn.is_some(),
             is_disk_low: database

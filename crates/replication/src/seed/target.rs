@@ -23,7 +23,6 @@ use super::spool::Spool;
 use crate::directory::{
     SEED_STORE_DIRECTORY, SPOOL_DIRECTORY, remove_seed_directories, remove_subdirectory,
 };
-use crate::node_state::Phase;
 use crate::protocol::{SeedOffer, SpoolRange};
 use crate::{NodeState, SeedProgress};
 
@@ -101,7 +100,7 @@ impl Seed {
         let served_lsn = match &previous {
             Some(previous) => previous.served_lsn,
             None => (database.as_ref())
-                .filter(|_| node.shared.lock().phase.is_readable())
+                .filter(|_| node.get_shared().get_phase().is_readable())
                 .map(|database| database.get_applied_lsn()),
         };
         let has_previous = previous.is_some();
@@ -109,7 +108,7 @@ impl Seed {
             |_| {
                 if has_previous {
                     let is_readable = served_lsn.is_some();
-                    node.update_shared(|shared| shared.phase = Phase::CatchingUp { is_readable });
+                    node.update_shared(|shared| shared.end_seed(is_readable));
                 }
             },
         )

@@ -12,16 +12,14 @@ use waybill_engine::Database;
 use waybill_store::IoMode;
 use waybill_vfs::StorageError;
 
+use crate::NodeState;
 use crate::admission::{Admission, check_address};
 use crate::failover::Event;
 use crate::lag::ClockOffset;
-use crate::node_state::Phase;
 use crate::protocol::{
-    Action, Channel, CloseReason, DecodeError, Hello, MemberState, Message, PROTOCOL_VERSIONS,
-    Purpose,
+    Action, Channel, CloseReason, DecodeError, Hello, MemberState, Message, Purpose,
 };
 use crate::seed::SeedSource;
-use crate::{NodeState, Role};
 use stream::Stream;
 
 /// An answer is withheld for up to this fraction of the follower's timeout while the node is about
@@ -91,11 +89,7 @@ fn fail<T>(reason: impl Into<String>) -> Result<T, Failure> {
 impl Sender {
     /// Creates the session of a connection that was accepted at `now`.
     pub fn new(node: Arc<NodeState>, now: Duration) -> Self {
-        let id = {
-            let mut shared = node.shared.lock();
-            shared.next_sender_id += 1;
-            shared.next_sender_id
-        };
+        let id = node.streams.lock().create_sender_id();
         Self {
             channel: Channel::for_upstream(),
             node,
@@ -208,12 +202,7 @@ impl Sender {
                 Err(TryRecvError::Empty) if now < hello_deadline => {
                     wait_until(now + POSTPONEMENT_POLL_INTERVAL)
                 }
-                Err(_) => {
-                    // A primary refuses to pause while it waits for voters.
-                    let status = self.node.get_status(now);
-                    let reason = status.progress.filter(|_| status.role == Role::Primary);
-                    fail(reason.unwrap_or_else(|| "the node cannot handle the request".to_owned()))
-                }
+                Err(_) => fail("the node cannot handle the request"),
             },
             Stage::Closed => Ok(SenderStep::Close),
         }
@@ -227,7 +216,7 @@ impl Sender {
             Ok(decoded) => Ok(decoded.map(|(message, _)| message)),
             Err(error @ DecodeError::Version(_)) => {
                 let message = format!("refused a connection: {error}");
-                let previous = (self.node.shared.lock().transit_error).replace(message.clone());
+                let previous = (self.node.incidents.lock().transit_error).replace(message.clone());
                 if previous.as_ref() != Some(&message) {
                     tracing::warn!("{message}");
                 }
@@ -240,7 +229,6 @@ impl Sender {
     fn handle_message(&mut self, now: Duration, message: Message) -> Result<(), Failure> {
         match (&mut self.stage, message) {
             (Stage::AwaitingHello, Message::Hello(hello)) => {
-                (self.channel.output).negotiate_version(hello.max_protocol_version);
                 self.stage = Stage::Deciding {
                     hello: Box::new(hello),
                     received_at: now,
@@ -249,24 +237,18 @@ impl Sender {
             (
                 Stage::AwaitingHello,
                 Message::Request {
-                    max_protocol_version,
                     database_id,
                     sender,
                     primary_term,
                     action,
                 },
             ) => {
-                self.channel.output.negotiate_version(max_protocol_version);
                 let record = self.node.get_record();
                 // A follower is a member from before its first seed.
                 if record.get_database_id().is_none()
-                    && matches!(
-                        action,
-                        Action::Describe | Action::ConfirmPosition(_) | Action::StoreFollowers(_)
-                    )
-                    && self.channel.output.supports_version(3)
+                    && matches!(action, Action::Describe | Action::Vote(_))
                 {
-                    self.start_answer(now, action);
+                    self.start_answer(now, Action::Describe);
                     return Ok(());
                 }
                 if record.get_database_id() != Some(database_id) {
@@ -275,11 +257,7 @@ impl Sender {
                 if let Err(reason) = check_address(&sender) {
                     return fail(reason);
                 }
-                self.node.record_announcement(&sender);
-                self.node.record_caller(&sender.address);
-                if primary_term.is_some() {
-                    self.node.shared.lock().lease_granted_at = now;
-                }
+                self.node.record_caller(&sender);
                 let is_known = record.primary.as_ref() == Some(&sender);
                 let is_new = |&term: &u64| term > record.term || (term == record.term && !is_known);
                 if let Some(term) = primary_term.filter(is_new) {
@@ -321,20 +299,11 @@ impl Sender {
 
     fn start_answer(&mut self, now: Duration, action: Action) {
         let (reply, answer) = oneshot::channel();
-        let is_seeding = || matches!(self.node.shared.lock().phase, Phase::Reseeding(_));
         self.is_exit_watch = action == Action::WatchExit;
         match action {
             // Answered here, because the supervisor may be recovering.
             Action::Describe | Action::WatchExit => {
                 drop(reply.send(self.node.describe_member(now)))
-            }
-            // The supervisor may be blocked by its disk, but only it knows the state of a seed.
-            Action::ConfirmPosition(process_id)
-                if !is_seeding()
-                    && let state = self.node.confirm_position(now, process_id)
-                    && !is_seeding() =>
-            {
-                drop(reply.send(state))
             }
             Action::ProbeDisk => return self.stage = Stage::ProbingDisk,
             action => self.node.post_event(Event::Request(action, reply)),
@@ -355,20 +324,16 @@ impl Sender {
                 resume_after,
             } => (source, resume_after),
             Admission::Postponed(_) if now < received_at + max_delay => return Ok(()),
-            Admission::Postponed(reason) => return fail(reason),
-            Admission::Rejected(reason) => return Err(Failure::Close(reason)),
+            Admission::Postponed(reason) | Admission::Rejected(reason) => {
+                return Err(Failure::Close(reason));
+            }
         };
         let (database, output) = (&source.database, &mut self.channel.output);
         let requires_seed = resume_after.is_none()
             || matches!(hello.purpose, Purpose::Copy(request) if request.includes_checkpoint);
         output.push_message(&Message::Accept {
-            max_protocol_version: *PROTOCOL_VERSIONS.end(),
             node_id: self.node.get_record().node_id,
-            role: if source.tracker.is_some() {
-                Role::Primary
-            } else {
-                Role::Follower
-            },
+            role: source.get_role(),
             term: source.term,
             requires_seed,
         });
@@ -406,10 +371,12 @@ impl Sender {
 
 impl Drop for Sender {
     fn drop(&mut self) {
-        let mut shared = self.node.shared.lock();
-        shared.superseded_at.remove(&self.id);
-        if shared.followers.remove(&self.id).is_some()
-            && let Some(tracker) = &shared.tracker
+        let was_follower = self.node.streams.lock().remove_follower(self.id);
+        if let Some(tracker) = self
+            .node
+            .get_shared()
+            .get_tracker()
+            .filter(|_| was_follower)
         {
             tracker.remove_follower(self.id);
             self.node.event_signal.notify_one();

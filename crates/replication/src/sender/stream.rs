@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use bytes::Buf;
+use waybill_engine::Voter;
 use waybill_store::IoMode;
 use waybill_wal::{CursorError, FrameBatch, LogCursor, Lsn};
 
@@ -16,7 +17,7 @@ use super::{Failure, SenderStep, fail};
 use crate::admission::Source;
 use crate::failover::ReportEffect;
 use crate::lag::ClockOffset;
-use crate::protocol::{CloseReason, Heartbeat, Hello, Message, OutputQueue, Process, Report};
+use crate::protocol::{CloseReason, Heartbeat, Hello, LogRank, Message, OutputQueue, Report};
 use crate::seed::SeedSource;
 use crate::{FollowerStatus, NodeState, Peer, StreamState};
 
@@ -27,14 +28,13 @@ pub(super) struct Stream {
     pub source: Source,
     pub seed: Option<SeedSource>,
     pub status: FollowerStatus,
-    process: Process,
+    /// The follower, as it would be a voter.
+    voter: Voter,
     cursor: LogCursor,
     compressor: FrameCompressor,
     clock_offset: ClockOffset,
     sent_lineage: Vec<Peer>,
-    sent_followers_rank: Option<(u64, u64)>,
-    /// Whether commits wait for this follower, so that its frames must not be delayed.
-    awaits_follower: bool,
+    sent_members_rank: Option<LogRank>,
     sent_quorum_lsn: Lsn,
     frames_sent_at: Duration,
     next_send_at: Duration,
@@ -69,7 +69,6 @@ impl Stream {
         };
         Self {
             source,
-            awaits_follower: false,
             sent_quorum_lsn: 0,
             frames_sent_at: now,
             seed,
@@ -78,8 +77,12 @@ impl Stream {
             compressor: FrameCompressor::default(),
             clock_offset,
             sent_lineage: Vec::new(),
-            sent_followers_rank: None,
-            process: hello.process,
+            sent_members_rank: None,
+            voter: Voter {
+                peer: hello.follower.clone(),
+                process_id: Some(hello.process_id),
+                zone: hello.zone.clone(),
+            },
             next_send_at: now,
             next_heartbeat_at: now,
             next_refresh_at: now,
@@ -100,9 +103,9 @@ impl Stream {
         report.durable_lsn = report.durable_lsn.min(sent_lsn);
         report.withheld_lsn = report.withheld_lsn.map(|lsn| lsn.min(sent_lsn));
         if let Some(tracker) = &self.source.tracker {
-            match tracker.record_report(now, sender_id, (&self.status.peer, self.process), report) {
+            match tracker.record_report(now, sender_id, &self.voter, report) {
                 ReportEffect::None => {}
-                ReportEffect::FollowerChanged => node.event_signal.notify_one(),
+                ReportEffect::Review => node.event_signal.notify_one(),
                 ReportEffect::DuplicateNodeId => {
                     return Err(Failure::Close(CloseReason::DuplicateNodeId));
                 }
@@ -181,15 +184,13 @@ impl Stream {
             None => StreamState::Streaming,
         };
         if !self.source.is_copy {
-            (node.shared.lock()).record_follower(
+            (node.streams.lock()).record_follower(
                 now,
                 sender_id,
                 self.status.clone(),
                 self.last_report_at,
             );
         }
-        self.awaits_follower = (self.source.tracker.as_ref())
-            .is_some_and(|tracker| tracker.awaits_follower(self.status.peer.node_id));
         let lineage = node.get_lineage();
         if lineage != self.sent_lineage && !self.source.is_fetch {
             output.push_message(&Message::Ancestors(lineage.clone()));
@@ -216,37 +217,53 @@ impl Stream {
                 wakes_on_frames: false,
             });
         }
-        // Taken before the frames are read, so that they reach the mark unless there is a backlog.
-        let is_serving = {
-            let mut shared = node.shared.lock();
-            // Imports are paced by this, so it cannot wait for the next refresh.
-            if let Some(status) = shared.followers.get_mut(&sender_id) {
-                status.sent_lsn = self.cursor.get_position().lsn;
-                status.downstream_backlog_bytes = self.status.downstream_backlog_bytes;
-            }
-            shared.is_serving()
+        let (tracker, node_id) = (self.source.tracker.clone(), self.voter.peer.node_id);
+        let may_receive = || {
+            tracker
+                .as_ref()
+                .is_none_or(|tracker| tracker.may_receive(node_id))
         };
+        let timings = &node.options.timings;
+        // Replication has just become asynchronous, and no member has stored this follower yet.
+        if !may_receive() {
+            return Ok(SenderStep::Wait {
+                deadline: now + timings.send_interval,
+                wakes_on_frames: false,
+            });
+        }
+        // Imports are paced by this, so it cannot wait for the next refresh.
+        (node.streams.lock()).record_backlog(
+            sender_id,
+            self.cursor.get_position().lsn,
+            self.status.downstream_backlog_bytes,
+        );
+        // Taken before the frames are read, so that they reach the mark unless there is a backlog.
+        let is_serving = node.get_shared().is_serving();
         let mark = node.get_newest_mark(now);
         let quorum_lsn = self.source.database.get_quorum_lsn();
         let durable_lsn = self.source.database.get_log().get_durable_position().lsn;
         let Some(frames) = self.read_frames(io_mode)? else {
             return Ok(SenderStep::AccessDisk);
         };
-        // Read after the frames, so that it names each follower that may have got them.
-        let followers = &node.get_record().followers;
-        let sends_followers = self.source.tracker.is_some() || !self.source.is_fetch;
-        if sends_followers && self.sent_followers_rank != Some(followers.get_rank()) {
-            output.push_message(&Message::Followers(followers.clone()));
-            self.sent_followers_rank = Some(followers.get_rank());
+        if !(frames.is_empty() || may_receive()) {
+            return fail("the follower is no longer a member");
         }
-        let timings = &node.options.timings;
+        let members = node.get_members();
+        if (tracker.is_some() || !self.source.is_fetch)
+            && self.sent_members_rank != Some(members.rank)
+        {
+            output.push_message(&Message::Members((*members).clone()));
+            self.sent_members_rank = Some(members.rank);
+        }
+        // Such a follower must sync at once, so its frames are not delayed either.
+        let awaits_follower =
+            (tracker.as_ref()).is_some_and(|tracker| tracker.awaits_follower(node_id));
         // Under load the quorum LSN travels with the next frames, and needs no message of its own.
         let is_quorum_due =
             quorum_lsn > self.sent_quorum_lsn && now >= self.frames_sent_at + timings.send_interval;
         if !frames.is_empty() || is_quorum_due || now >= self.next_heartbeat_at {
             if let Some(newer) = node.get_unconfirmed_mark(now)
                 && Some(newer.time) > mark.map(|mark| mark.time)
-                && output.supports_version(3)
                 && !self.source.is_fetch
             {
                 let newer = self.clock_offset.convert_mark(newer);
@@ -259,7 +276,7 @@ impl Stream {
                 is_serving,
                 has_quorum: (self.source.tracker.as_ref())
                     .is_some_and(|tracker| tracker.has_quorum(now, timings.election_timeout)),
-                awaits_follower: self.awaits_follower,
+                awaits_follower,
                 mark,
             }));
             self.sent_quorum_lsn = quorum_lsn;
@@ -269,7 +286,7 @@ impl Stream {
         if !frames.is_empty() {
             self.compressor.push_frames(frames, output);
             self.frames_sent_at = now;
-            self.next_send_at = if has_backlog || self.awaits_follower {
+            self.next_send_at = if has_backlog || awaits_follower {
                 now
             } else {
                 now + timings.send_interval

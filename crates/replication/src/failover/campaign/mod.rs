@@ -1,29 +1,26 @@
 //! One promotion, whether an operator or the failure detector asks for it.
 //!
 //! ```text
-//! Surveying ─ Fetching ─ (Pausing ─ Fetching, if the primary is alive) ─ Settling ─ Voting ─ Won
+//! Surveying ─ Fetching ─ (Pausing ─ Fetching, if the primary is alive) ─ Settling ─ Voting
 //! ```
 //!
 //! Only the votes prove anything. The earlier stages make sure that a term is raised only when the
 //! votes are likely to come, because raising it deposes the primary.
 
+mod epoch;
 mod plan;
 mod voting;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::Rng;
-use waybill_engine::{EpochStart, NodeId, Peer, ProcessId};
-use waybill_wal::{LogPosition, Lsn};
+use waybill_engine::{Database, NodeId, Peer, ProcessId};
 
-use super::survey::Survey;
-use super::voter::get_log_rank;
-use super::{AdminError, AdminReply, PromoteOptions};
-use crate::follower::Follower;
-use crate::protocol::{Action, Ballot, LogRank, MemberState};
-use crate::{NodeState, Role};
+use super::support::Overrides;
+use super::{AdminError, AdminReply, Context, PromoteOptions, QuorumTracker};
+use crate::protocol::{Action, LogRank, MemberState};
+pub use epoch::JUMP_LENGTH;
+pub(super) use epoch::choose_epoch_lsn;
 use plan::Plan;
 use voting::Voting;
 
@@ -34,18 +31,19 @@ const PROMOTION_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const MAX_STAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Campaign {
-    node: Arc<NodeState>,
     stage: Stage,
+    overrides: Overrides,
     /// `None` in an automatic election, which makes one attempt.
     request: Option<OperatorRequest>,
 }
 
-/// A promotion that an operator is waiting for.
+/// A promotion that an operator has asked for.
 struct OperatorRequest {
-    options: PromoteOptions,
-    reply: AdminReply,
+    reply: Option<AdminReply>,
+    /// Whether the command was the declaration of a lost voter.
+    is_removal: bool,
     deadline: Duration,
-    /// The highest term in the first survey.
+    /// The highest term in the first survey in which this node could stand.
     initial_term: Option<u64>,
     /// Whether a primary may have stepped down for this request.
     has_taken_effect: bool,
@@ -60,36 +58,37 @@ enum Stage {
     Surveying {
         address_count: usize,
     },
+    /// The primary makes this node a voter, until this deadline.
+    Enrolling(NodeId, Duration),
     Fetching {
-        plan: Plan,
+        /// `None` if the supporters do not suffice in the present membership.
+        plan: Option<Plan>,
+        source_id: Option<ProcessId>,
         target: LogRank,
         last_progress: (LogRank, Duration),
     },
-    Pausing(Plan, Peer),
+    Pausing(Plan, Peer, ProcessId),
     /// The fetched frames are being synced, until this deadline.
     Settling(Plan, Duration),
     Voting(Voting),
-    /// The votes suffice. The epoch starts once the lease of a deposed primary has expired.
-    Won {
-        epoch: EpochStart,
-        supporter_ids: Vec<NodeId>,
-        /// The sets of which half must hold the epoch frame, if a change may be pending.
-        voter_sets: Vec<Vec<Peer>>,
-        start_time: Duration,
-        /// Whether an unknown primary may have acknowledged other commits with their LSNs.
-        discards_uncommitted_frames: bool,
-        /// The `repaired_end` of each supporter that has one.
-        repaired_ends: Vec<LogPosition>,
-        /// The highest inferred one, of the supporters that run an earlier release.
-        repaired_lsn: Option<Lsn>,
-    },
+    Won(Box<Victory>),
+}
+
+/// The result of a campaign whose epoch frame is appended.
+pub(crate) struct Victory {
+    pub tracker: Arc<QuorumTracker>,
+    pub may_lose_commits: bool,
+    /// Whether the node has started as the primary, so that its `--sync-followers` applies.
+    pub is_restart: bool,
+    pub reply: Option<AdminReply>,
+    /// Whether `reply` answers the declaration of a lost voter.
+    pub is_removal: bool,
 }
 
 pub(crate) enum CampaignProgress {
     /// Poll again at this time, or when a call has finished.
     Wait(Duration),
-    /// The node file names this node the primary, which must now log this epoch.
-    Won(EpochStart, Option<AdminReply>),
+    Won(Victory),
     Ended,
 }
 
@@ -100,73 +99,76 @@ enum AttemptError {
 }
 
 impl Campaign {
+    /// Starts the promotion that `options` allow. `has_stepped_down` means that this node was the
+    /// primary until now.
     pub fn start_promotion(
-        node: Arc<NodeState>,
         now: Duration,
         options: PromoteOptions,
-        reply: AdminReply,
+        reply: Option<AdminReply>,
         has_stepped_down: bool,
     ) -> Self {
         let request = OperatorRequest {
-            options,
             reply,
+            is_removal: has_stepped_down && !options.accepts_data_loss,
             deadline: now + PROMOTION_TIMEOUT,
             initial_term: None,
             has_taken_effect: has_stepped_down,
             first_stall: None,
         };
         Self {
-            node,
             stage: Stage::Waiting { start_time: now },
+            overrides: Overrides {
+                promote: options,
+                trusts_directory: false,
+            },
             request: Some(request),
         }
     }
 
     /// Starts an election in which `supporters` have given their pre-vote.
-    pub fn start_election(
-        node: Arc<NodeState>,
+    pub(super) fn start_election(
         now: Duration,
+        context: &mut Context,
         supporters: &[MemberState],
-        follower: &mut Follower,
+        overrides: Overrides,
     ) -> Option<Self> {
         let mut campaign = Self {
-            node,
             stage: Stage::Waiting { start_time: now },
+            overrides,
             request: None,
         };
-        campaign.stage = campaign.plan_attempt(now, supporters, follower).ok()?;
-        tracing::warn!("no primary is available; starting an election");
+        campaign.stage = campaign.plan_attempt(now, context, supporters).ok()?;
+        if !context.node.get_shared().is_resuming() {
+            tracing::warn!("no primary is available; starting an election");
+        }
         Some(campaign)
     }
 
-    pub fn poll(
-        &mut self,
-        now: Duration,
-        follower: &mut Follower,
-        survey: &mut Survey,
-    ) -> CampaignProgress {
-        let error = match self.advance(now, follower, survey) {
+    pub fn poll(&mut self, now: Duration, context: &mut Context) -> CampaignProgress {
+        let error = match self.advance(now, context) {
             Ok(None) => return CampaignProgress::Wait(now + POLL_INTERVAL),
-            Ok(Some(epoch)) => {
-                return CampaignProgress::Won(
-                    epoch,
-                    self.request.take().map(|request| request.reply),
-                );
+            Ok(Some(Stage::Won(mut victory))) => {
+                if let Some(request) = self.request.take() {
+                    (victory.reply, victory.is_removal) = (request.reply, request.is_removal);
+                }
+                return CampaignProgress::Won(*victory);
+            }
+            Ok(Some(stage)) => {
+                // Only `Voting` can follow itself.
+                let is_waiting = matches!(stage, Stage::Voting(_));
+                self.stage = stage;
+                return CampaignProgress::Wait(now + POLL_INTERVAL * u32::from(is_waiting));
             }
             Err(error) => error,
         };
-        self.node.shared.lock().is_campaigning = false;
-        follower.follow_preferred_upstream(now);
+        context.node.get_shared().end_candidacy();
+        context.follower.follow_preferred_upstream(now);
         match (error, &self.request) {
             (AttemptError::Transient(reason), Some(request)) if now < request.deadline => {
                 tracing::info!(reason, "retrying the promotion");
-                let delay = self
-                    .node
-                    .options
-                    .timings
-                    .election_timeout
-                    .min(PROMOTION_TIMEOUT / 4)
-                    .mul_f64(self.node.shared.lock().random.random_range(0.02..0.4));
+                let timeout = context.node.options.timings.election_timeout;
+                let delay =
+                    (context.node).add_jitter(timeout.min(PROMOTION_TIMEOUT / 4), 0.02..0.4);
                 self.stage = Stage::Waiting {
                     start_time: now + delay,
                 };
@@ -174,8 +176,10 @@ impl Campaign {
             }
             (AttemptError::Transient(reason) | AttemptError::Final(reason), _) => {
                 tracing::warn!(reason, "the promotion failed");
-                if let Some(request) = self.request.take() {
-                    let _ = request.reply.send(Err(match request.has_taken_effect {
+                if let Some(request) = self.request.take()
+                    && let Some(reply) = request.reply
+                {
+                    let _ = reply.send(Err(match request.has_taken_effect {
                         true => AdminError::Unknown(format!(
                             "{reason}; this node is not the primary, but the previous one may have \
                              stepped down, so check `waybill status`"
@@ -188,232 +192,143 @@ impl Campaign {
         }
     }
 
-    /// Returns the epoch to log once the election is won.
+    /// Returns the next stage, unless the current one goes on.
     fn advance(
         &mut self,
         now: Duration,
-        follower: &mut Follower,
-        survey: &mut Survey,
-    ) -> Result<Option<EpochStart>, AttemptError> {
-        if self.node.get_database().is_some() && follower.abandon_stalled_seed(now) {
-            return Err(AttemptError::Transient(
-                "this node is discarding a checkpoint whose source is absent".into(),
-            ));
-        }
-        let database = self.node.get_database().filter(|_| !follower.is_seeding());
-        let Some(database) = database else {
-            return Err(AttemptError::Final(
-                "this node is copying a checkpoint; promote it once it serves".into(),
-            ));
-        };
-        let (own, timings) = (self.node.describe_member(now), self.node.options.timings);
-        let own_rank = get_log_rank(&database);
-        let stage_timeout = match self.request {
-            Some(_) => timings.election_timeout.min(MAX_STAGE_TIMEOUT),
-            None => timings.election_timeout,
-        };
-        self.stage = match &mut self.stage {
-            Stage::Waiting { start_time } if now >= *start_time => {
-                start_survey(now, self.node.list_member_addresses(), survey)
-            }
+        context: &mut Context,
+    ) -> Result<Option<Stage>, AttemptError> {
+        let database = get_settled_database(now, context)?;
+        let own = context.node.describe_member(now);
+        let own_rank =
+            (own.log).ok_or_else(|| AttemptError::Transient("this node cannot vote yet".into()))?;
+        let stage_timeout = self.get_stage_timeout(context);
+        let Context {
+            follower, survey, ..
+        } = context;
+        Ok(Some(match &mut self.stage {
+            Stage::Waiting { start_time } if now >= *start_time => start_survey(now, context),
+            // The answers can name further nodes.
             Stage::Surveying { address_count } if survey.is_complete() => {
-                // The answers can name earlier candidates, whose votes a proof may need.
-                let mut addresses = self.node.list_member_addresses();
-                if !database.is_synchronous() {
-                    let states = survey.get_answers().iter().chain([&own]);
-                    let followers = states.flat_map(|state| &state.followers.peers);
-                    addresses.extend(followers.map(|peer| peer.address.clone()));
+                if context.node.list_member_addresses(true).len() > *address_count {
+                    return Ok(Some(start_survey(now, context)));
                 }
-                match addresses.len() > *address_count {
-                    true => start_survey(now, addresses, survey),
-                    false => self.plan_attempt(now, survey.get_answers(), follower)?,
-                }
+                let answers = context.survey.get_answers().to_vec();
+                self.plan_attempt(now, context, &answers)?
             }
-            Stage::Fetching { plan, target, .. } if own_rank >= *target => {
-                match plan.primary.take() {
-                    Some(primary) => {
-                        survey.ask_nodes(
-                            now,
-                            Action::PauseWrites,
-                            [primary.address.clone()].into(),
-                        );
-                        Stage::Pausing(plan.clone(), primary)
-                    }
-                    None => {
-                        follower.suspend();
-                        // A paused primary resumes its writes then, and would refuse its vote.
-                        Stage::Settling(plan.clone(), now + 2 * stage_timeout)
-                    }
+            Stage::Enrolling(node_id, deadline) => {
+                let logged = database.get_membership();
+                if logged.is_some_and(|logged| {
+                    logged.membership.current.contains(*node_id)
+                        && logged.membership.previous.is_none()
+                }) {
+                    start_survey(now, context)
+                } else if now < *deadline {
+                    return Ok(None);
+                } else {
+                    let reason = "the primary has not made this node a voter, which needs a quorum";
+                    return Err(AttemptError::Transient(reason.into()));
                 }
             }
             Stage::Fetching {
                 plan,
                 target,
+                source_id,
+                ..
+            } if own_rank >= *target => {
+                let Some(mut plan) = plan.take() else {
+                    return Ok(Some(start_survey(now, context)));
+                };
+                if let Some((primary, process_id)) = plan.primary.take().zip(*source_id) {
+                    survey.ask_nodes(now, Action::PauseWrites, [primary.address.clone()].into());
+                    Stage::Pausing(plan, primary, process_id)
+                } else {
+                    follower.suspend();
+                    // A paused primary resumes its writes then, and would refuse its vote.
+                    Stage::Settling(plan, now + 2 * stage_timeout)
+                }
+            }
+            Stage::Fetching {
+                source_id,
+                target,
                 last_progress,
+                ..
             } => {
+                let stalled_ids = &mut context.outage.stalled_ids;
                 if last_progress.0 != own_rank {
                     *last_progress = (own_rank, now);
-                    (self.node.shared.lock().stalled_process_ids)
-                        .retain(|&id| Some(id) != plan.source_id);
+                    stalled_ids.retain(|&id| Some(id) != *source_id);
                 } else if now >= last_progress.1 + stage_timeout {
-                    let error = AttemptError::Transient(format!(
-                        "cannot fetch the log from LSN {} through LSN {}",
-                        own_rank.lsn, target.lsn
-                    ));
                     // Otherwise the disk of this node has stopped the fetch.
                     let can_receive =
                         database.has_append_capacity() && follower.are_received_frames_durable();
-                    let source_id = plan.source_id.filter(|_| can_receive);
-                    self.record_stalled_processes(source_id);
-                    return Err(error);
+                    stalled_ids.extend(source_id.filter(|_| can_receive));
+                    return Err(AttemptError::Transient(format!(
+                        "cannot fetch the log from LSN {} through LSN {}",
+                        own_rank.lsn, target.lsn
+                    )));
                 }
                 return Ok(None);
             }
-            Stage::Pausing(plan, primary) if survey.is_complete() => {
-                let target = survey.get_answers().first().and_then(|state| state.log);
-                let Some(target) = target else {
-                    let error = AttemptError::Transient(format!(
+            Stage::Pausing(plan, primary, process_id) if survey.is_complete() => {
+                let Some(target) = survey.get_answers().first().and_then(|state| state.log) else {
+                    context.outage.stalled_ids.insert(*process_id);
+                    return Err(AttemptError::Transient(format!(
                         "the primary did not pause its writes: {}",
-                        survey.describe_addresses(&[&primary.address])
-                    ));
-                    let source_id = plan.source_id;
-                    self.record_stalled_processes(source_id);
-                    return Err(error);
+                        survey.describe_addresses(std::slice::from_ref(primary))
+                    )));
                 };
                 Stage::Fetching {
-                    plan: plan.clone(),
+                    plan: Some(plan.clone()),
+                    source_id: Some(*process_id),
                     target,
                     last_progress: (own_rank, now),
                 }
             }
             Stage::Settling(_, deadline) if now >= *deadline => {
-                return Err(AttemptError::Transient(
-                    "this node's disk is too slow to sync the fetched frames".into(),
-                ));
+                let reason = "this node's disk is too slow to sync the fetched frames";
+                return Err(AttemptError::Transient(reason.into()));
             }
             Stage::Settling(plan, _) if own.term >= plan.term => {
                 return Err(report_competing_candidate(own.term));
             }
-            Stage::Settling(plan, _) if !plan.is_valid(&self.node, &database) => {
-                return Err(AttemptError::Transient(
-                    "the fetched frames name other voters".into(),
-                ));
+            Stage::Settling(plan, _) if follower.are_received_frames_durable() => {
+                let plan = plan.clone();
+                self.request_votes(now, context, plan, &own)?
             }
-            Stage::Settling(plan, _)
-                if database.get_log().get_durable_position().lsn == own_rank.lsn =>
-            {
-                let ballot = Ballot {
-                    term: plan.term,
-                    candidate: own.peer,
-                    process_id: own.process.id,
-                    log: own_rank,
-                    jump_lsn: plan.jump_lsn,
-                };
-                self.node.shared.lock().is_campaigning = true;
-                (self.node.cast_vote(now, &ballot))
-                    .map_err(|error| AttemptError::Final(error.to_string()))?;
-                if let Some(request) = &mut self.request {
-                    request.has_taken_effect = true;
-                }
-                let addresses = plan
-                    .supporters
-                    .iter()
-                    .map(|state| state.peer.address.clone());
-                survey.ask_nodes(
-                    now,
-                    Action::Vote(ballot),
-                    addresses.chain(self.node.list_member_addresses()).collect(),
-                );
-                Stage::Voting(Voting::new(plan.clone()))
-            }
-            Stage::Voting(voting) => {
-                let voting = voting.clone();
-                self.collect_votes(now, voting, &own, &database, survey)?
-            }
-            Stage::Won { epoch, .. } if own.term > epoch.term => {
-                return Err(report_competing_candidate(own.term));
-            }
-            Stage::Won {
-                epoch,
-                supporter_ids,
-                voter_sets,
-                start_time,
-                discards_uncommitted_frames,
-                repaired_ends,
-                repaired_lsn,
-            } if now >= *start_time => {
-                let (epoch, supporter_ids, mut fork) = (epoch.clone(), supporter_ids.clone(), None);
-                let voter_sets = voter_sets.clone();
-                if *discards_uncommitted_frames {
-                    fork = (self.node.save_uncommitted_frames(
-                        &database,
-                        repaired_ends,
-                        *repaired_lsn,
-                    ))
-                    .map_err(|error| AttemptError::Final(error.to_string()))?;
-                }
-                self.store_primary_role(&epoch, &supporter_ids, voter_sets)?;
-                if let Some(fork) = fork {
-                    (database.discard_frames(fork))
-                        .map_err(|error| AttemptError::Final(error.to_string()))?;
-                }
-                return Ok(Some(epoch));
-            }
+            Stage::Voting(voting) => return voting.collect_votes(now, context, &own),
             _ => return Ok(None),
-        };
-        Ok(None)
+        }))
     }
 
-    /// Lets later attempts do without `process_ids`, if their proof can.
-    fn record_stalled_processes(&self, process_ids: impl IntoIterator<Item = ProcessId>) {
-        (self.node.shared.lock().stalled_process_ids).extend(process_ids);
-    }
-
-    fn store_primary_role(
-        &self,
-        epoch: &EpochStart,
-        supporter_ids: &[NodeId],
-        mut voter_sets: Vec<Vec<Peer>>,
-    ) -> Result<(), AttemptError> {
-        let voters = epoch
-            .membership
-            .iter()
-            .flat_map(|membership| &membership.voters);
-        let previous = self.node.shared.lock().get_membership();
-        let result = self.node.update_record(|record| {
-            // The promotion of a node without a vote is a change of voters.
-            if let Some(previous) = previous
-                && !previous.is_synchronous()
-                && previous.find_voter(record.node_id).is_none()
-            {
-                let primary_ids = [previous.primary_id, record.node_id];
-                let earlier = (voters.clone()).filter(|peer| !primary_ids.contains(&peer.node_id));
-                voter_sets.push(earlier.cloned().collect());
-            }
-            if !voter_sets.is_empty() {
-                record.set_voter_sets(voter_sets);
-            }
-            record.role = Role::Primary;
-            record.follows_primary = true;
-            record.primary = None;
-            let node_id = record.node_id;
-            // A voter that the previous primary has dropped must not block a restart again.
-            let is_current = |peer: &&Peer| {
-                supporter_ids.contains(&peer.node_id) || record.followers.contains(peer.node_id)
-            };
-            let others = voters.filter(|peer| peer.node_id != node_id);
-            let followers = others.filter(is_current).cloned().collect();
-            record.is_standalone = false;
-            record
-                .update_followers(|set| (set.peers, set.unannounced_ids) = (followers, Vec::new()));
-        });
-        result.map_err(|error| AttemptError::Final(error.to_string()))
+    fn get_stage_timeout(&self, context: &Context) -> Duration {
+        let timeout = context.node.options.timings.election_timeout;
+        match self.request {
+            Some(_) => timeout.min(MAX_STAGE_TIMEOUT),
+            None => timeout,
+        }
     }
 }
 
-fn start_survey(now: Duration, addresses: BTreeSet<String>, survey: &mut Survey) -> Stage {
+/// Returns the database, unless a seed is replacing it.
+fn get_settled_database(
+    now: Duration,
+    context: &mut Context,
+) -> Result<Arc<Database>, AttemptError> {
+    let database = context.node.get_database();
+    if database.is_some() && context.follower.abandon_stalled_seed(now) {
+        let reason = "this node is discarding a checkpoint whose source is absent";
+        return Err(AttemptError::Transient(reason.into()));
+    }
+    (database.filter(|_| !context.follower.is_seeding())).ok_or_else(|| {
+        AttemptError::Final("this node is copying a checkpoint; promote it once it serves".into())
+    })
+}
+
+fn start_survey(now: Duration, context: &mut Context) -> Stage {
+    let addresses = context.node.list_member_addresses(true);
     let address_count = addresses.len();
-    survey.ask_nodes(now, Action::Describe, addresses);
+    context.survey.ask_nodes(now, Action::Describe, addresses);
     Stage::Surveying { address_count }
 }
 

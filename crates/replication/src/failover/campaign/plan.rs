@@ -2,48 +2,41 @@
 
 use std::time::Duration;
 
-use waybill_engine::{Database, NodeId, Peer, ProcessId};
-use waybill_wal::Lsn;
+use waybill_engine::{GENERATION_DISTANCE, Peer};
 
-use super::{AttemptError, Campaign, OperatorRequest, PROMOTION_TIMEOUT, Stage};
-use crate::NodeState;
-use crate::failover::proof::{Proof, choose_proof};
-use crate::failover::quorum::{Support, find_standing};
-use crate::failover::voter::check_jump_limit;
-use crate::failover::{JUMP_LENGTH, PromoteOptions};
-use crate::follower::Follower;
-use crate::node_file::Resumption;
-use crate::protocol::{LogRank, MemberState, ReportedRole};
+use super::{AttemptError, Campaign, OperatorRequest, PROMOTION_TIMEOUT, Stage, choose_epoch_lsn};
+use crate::failover::Context;
+use crate::failover::quorum::needs_last_primary;
+use crate::failover::support::{Mandate, Overrides, Support};
+use crate::protocol::{Action, LogRank, MemberState};
+use crate::{Role, WaitReason, WaitStatus};
+
+/// Keeps the term of a node whose clock is far ahead below 2^53, which JavaScript would round.
+const MAX_CLOCK_TERM: u64 = 1 << 52;
 
 #[derive(Clone)]
 pub(super) struct Plan {
     pub term: u64,
-    pub proof: Proof,
-    pub jump_lsn: Option<Lsn>,
-    /// Whether an old primary that does not vote remains a voter despite a jump.
-    pub keeps_old_primary: bool,
+    pub mandate: Mandate,
+    pub overrides: Overrides,
     /// The live primary, until it has paused its writes.
     pub primary: Option<Peer>,
-    /// The nodes whose votes are expected, including the candidate.
+    /// The other nodes whose votes are expected.
     pub supporters: Vec<MemberState>,
-    /// See [`Support::lost_ids`].
-    pub lost_ids: Vec<NodeId>,
-    /// The supporter from which the log is fetched.
-    pub source_id: Option<ProcessId>,
 }
 
-impl Plan {
-    /// Returns whether the plan also holds for the memberships that `node` has fetched since.
-    pub fn is_valid(&self, node: &NodeState, database: &Database) -> bool {
-        let supporters: Vec<_> = self.supporters.iter().collect();
-        self.proof.is_met_by(database, &supporters, &self.lost_ids)
-            && (self.jump_lsn.is_some() || node.check_moved_primary(&supporters).is_ok())
-    }
+/// What an attempt does next.
+enum Decision {
+    Stand(Plan, Option<MemberState>),
+    /// The primary must make this node a voter first.
+    Enroll(Peer),
+    /// The supporters do not suffice, but the log of this one may name other members.
+    Fetch(MemberState),
 }
 
 impl OperatorRequest {
-    /// Returns whether a lossy proof may do without the `stalled` nodes: they have long sent nothing,
-    /// and `own_log` holds each commit that they have applied.
+    /// Returns whether a lossy promotion may do without the `stalled` nodes: they have long sent
+    /// nothing, and `own_log` holds each commit that they have applied.
     fn can_omit_stalled(
         &mut self,
         now: Duration,
@@ -57,171 +50,175 @@ impl OperatorRequest {
         };
         let (_, stalled_at) = *self.first_stall.get_or_insert((own_log, now));
         let has_no_further_commit = |state: &MemberState| {
-            (state.log).is_none_or(|log| {
-                LogRank {
-                    lsn: state.applied_lsn,
-                    ..log
-                } <= own_log
-            })
+            let lsn = state.applied_lsn;
+            state
+                .log
+                .is_none_or(|log| LogRank { lsn, ..log } <= own_log)
         };
         now >= stalled_at + PROMOTION_TIMEOUT / 2 && stalled.iter().all(has_no_further_commit)
     }
 }
 
 impl Campaign {
-    /// Chooses the term and the proof from `answers`, and starts fetching the most advanced log.
+    /// Chooses the term and the supporters from `answers`, and starts fetching the most advanced log.
     pub(super) fn plan_attempt(
         &mut self,
         now: Duration,
+        context: &mut Context,
         answers: &[MemberState],
-        follower: &mut Follower,
     ) -> Result<Stage, AttemptError> {
-        let terms = answers.iter().map(|state| state.term);
-        let highest_term = terms.fold(self.node.get_record().term, u64::max);
-        let primary = find_primary(answers, highest_term);
-        let stalled_ids = self.node.shared.lock().stalled_process_ids.clone();
-        let (stalled, responsive): (Vec<_>, Vec<_>) =
-            (answers.iter().cloned()).partition(|state| stalled_ids.contains(&state.process.id));
-        let (mut options, mut options_without_stalled) = Default::default();
+        let own = context.node.describe_member(now);
+        let highest_term = answers
+            .iter()
+            .map(|state| state.term)
+            .fold(own.term, u64::max);
+        let (stalled, responsive): (Vec<_>, Vec<_>) = (answers.iter().cloned())
+            .partition(|state| context.outage.stalled_ids.contains(&state.process_id));
+        let mut overrides_without_stalled = Overrides::default();
         if let Some(request) = &mut self.request {
-            options = request.options;
-            if request.can_omit_stalled(now, self.node.describe_member(now).log, &stalled) {
-                options_without_stalled = options;
+            if request.can_omit_stalled(now, own.log, &stalled) {
+                overrides_without_stalled = self.overrides;
             }
-            let initial_term = *request.initial_term.get_or_insert(highest_term);
-            if let Some(primary) = primary.filter(|primary| primary.term > initial_term) {
+            if let Some(primary) = find_primary(answers, highest_term)
+                && request.initial_term.is_some_and(|term| primary.term > term)
+            {
                 return Err(AttemptError::Final(format!(
                     "{} has become the primary of term {} meanwhile",
                     primary.peer.address, primary.term
                 )));
             }
         }
-        let mut start_fetch = |answers, options| {
-            self.start_fetch(
-                now,
-                (highest_term + 1, primary.is_some()),
-                answers,
-                options,
-                follower,
-            )
+        let decide = |answers, overrides| {
+            decide_attempt(now, context, &own, (answers, highest_term), overrides)
         };
-        start_fetch(&responsive, options_without_stalled).or_else(|_| start_fetch(answers, options))
-    }
-
-    /// Plans to win `term` with the votes in `answers`, and starts the fetch that this needs.
-    fn start_fetch(
-        &self,
-        now: Duration,
-        (term, deposes_primary): (u64, bool),
-        answers: &[MemberState],
-        options: PromoteOptions,
-        follower: &mut Follower,
-    ) -> Result<Stage, AttemptError> {
-        let (own, memberships) = (self.node.describe_member(now), self.node.get_memberships());
-        let own_rank = own
-            .log
-            .ok_or_else(|| AttemptError::Final("this node has no database".into()))?;
-        let is_voter = |state: &MemberState| {
-            (memberships.iter()).any(|logged| {
-                find_standing(&logged.membership, &state.peer, state.process).is_some()
-            })
+        let decision = match decide(&responsive, overrides_without_stalled) {
+            Ok(decision @ (Decision::Stand(..) | Decision::Enroll(_))) => decision,
+            _ => decide(answers, self.overrides)?,
         };
-        // A former candidate need not be a voter, but the proof by the primaries needs its vote.
-        let is_candidate = |state: &MemberState| {
-            state
-                .votes
-                .iter()
-                .any(|vote| vote.candidate.node_id == state.peer.node_id)
+        let (plan, source) = match decision {
+            Decision::Stand(plan, source) => (Some(plan), source),
+            Decision::Fetch(source) => (None, Some(source)),
+            Decision::Enroll(primary) => {
+                let node_id = context.node.get_follower_peer().node_id;
+                context.follower.fetch_from(now, &primary);
+                (context.survey).ask_nodes(now, Action::Enroll(node_id), [primary.address].into());
+                return Ok(Stage::Enrolling(
+                    node_id,
+                    now + 2 * self.get_stage_timeout(context),
+                ));
+            }
         };
-        // Any follower may hold the last commits of an asynchronous primary.
-        let is_synchronous = self.node.shared.lock().is_synchronous();
-        let others = answers.iter().filter(|state| {
-            state.log.is_some() && (is_voter(state) || is_candidate(state) || !is_synchronous)
-        });
-        let mut supporters: Vec<_> = others.chain([&own]).collect();
-        if options.accepts_data_loss && self.node.check_later_commits(answers, &supporters).is_err()
-        {
-            let others = answers.iter().filter(|state| state.log.is_some());
-            supporters = others.chain([&own]).collect();
+        if let Some(request) = &mut self.request {
+            request.initial_term.get_or_insert(highest_term);
         }
-        let primary = find_primary(answers, term - 1);
-
-        let source = supporters
-            .iter()
-            .copied()
-            .max_by_key(|state| state.log)
-            .unwrap_or(&own);
-        let target = source.log.unwrap_or(own_rank);
-        let lost_ids = self.node.list_ids_without_log(answers);
-        let support = Support {
-            memberships: &memberships,
-            log_term: target.term,
-            supporters: &supporters,
-            lost_ids: &lost_ids,
-        };
-        let sync_follower_count = memberships
-            .last()
-            .map_or(0, |logged| logged.membership.sync_follower_count);
-        if deposes_primary && supporters.len() <= sync_follower_count {
-            return Err(AttemptError::Final(format!(
-                "the new primary would wait for {sync_follower_count} followers, but only {} other voters answered",
-                supporters.len() - 1
-            )));
+        if let Some(source) = &source {
+            context.follower.fetch_from(now, &source.peer);
         }
-        (self.node.check_later_commits(answers, &supporters)).map_err(AttemptError::Final)?;
-        let proof = choose_proof(&support, options).map_err(AttemptError::Final)?;
-        let commit_check = (self.node.check_last_answers(&supporters))
-            .and_then(|()| self.node.check_moved_primary(&supporters));
-        let lacks_known_commits = match commit_check {
-            Err(reason) if !options.accepts_data_loss => return Err(AttemptError::Final(reason)),
-            result => result.is_err(),
-        };
-        let highest_lsn = supporters
-            .iter()
-            .map(|state| state.jump_lsn)
-            .fold(target.lsn, Lsn::max);
-        // Clients may know the LSNs of frames that only the lost disk state of a primary held.
-        let was_asynchronous = |state: &MemberState| {
-            !(is_synchronous || state.is_synchronous)
-                || (supporters.iter()).any(|other| !other.is_synchronous && other.log > state.log)
-        };
-        let has_lost_frames = (supporters.iter())
-            .any(|state| state.is_resuming && was_asynchronous(state))
-            || (self.node.get_record().resumption == Some(Resumption::LostFrames)
-                && !lost_ids.is_empty());
-        let is_lossless =
-            matches!(proof, Proof::Lossless) && !(has_lost_frames || lacks_known_commits);
-        let jump_lsn = match proof {
-            _ if is_lossless && !support.relies_on_trusted_copies() => None,
-            Proof::Exclusive => Some(self.node.choose_unique_jump_lsn(highest_lsn)),
-            // The missing voters may have jumped from about the same LSN.
-            _ => Some(self.node.choose_unique_jump_lsn(highest_lsn + JUMP_LENGTH)),
-        };
-        check_jump_limit(highest_lsn, jump_lsn).map_err(AttemptError::Final)?;
-        let source = primary.or((target > own_rank).then_some(source));
-        if let Some(source) = source {
-            follower.fetch_from(now, &source.peer);
-        }
-        let plan = Plan {
-            term,
-            lost_ids,
-            source_id: source.map(|state| state.process.id),
-            proof,
-            jump_lsn,
-            keeps_old_primary: is_lossless && is_synchronous,
-            primary: primary.map(|state| state.peer.clone()),
-            supporters: supporters.into_iter().cloned().collect(),
-        };
+        let own_rank = own.log.unwrap_or_default();
         Ok(Stage::Fetching {
             plan,
-            target,
+            source_id: source.as_ref().map(|state| state.process_id),
+            target: (source.and_then(|state| state.log)).unwrap_or(own_rank),
             last_progress: (own_rank, now),
         })
     }
 }
 
+fn decide_attempt(
+    now: Duration,
+    context: &Context,
+    own: &MemberState,
+    (answers, highest_term): (&[MemberState], u64),
+    overrides: Overrides,
+) -> Result<Decision, AttemptError> {
+    let no_members = || AttemptError::Final("the log of this node names no voters".into());
+    let logged = context
+        .node
+        .get_election_membership()
+        .ok_or_else(no_members)?;
+    let membership = &logged.membership;
+    let primary = find_primary(answers, highest_term);
+    let mut support = Support::new(context, own, answers).ok_or_else(no_members)?;
+    let result = support.choose_mandate(now, overrides);
+    // The voters hold each synchronous commit, and another node may be distant.
+    if result == Ok(Mandate::Ordinary) && !(needs_last_primary(membership) || membership.is_legacy)
+    {
+        let voters = answers
+            .iter()
+            .filter(|state| membership.has_vote(state.peer.node_id));
+        support = Support::new(context, own, voters).ok_or_else(no_members)?;
+    }
+    let mandate = match (result, primary, support.find_source()) {
+        (Ok(mandate), ..) => mandate,
+        (Err(_), _, Some(source))
+            if source.members.rank > own.log.unwrap_or_default() || primary.is_none() =>
+        {
+            return Ok(Decision::Fetch(source.clone()));
+        }
+        (Err(wait), ..) => return Err(explain_refusal(&support, wait, overrides)),
+    };
+    if mandate == Mandate::Ordinary && !support.may_stand() {
+        let reason = "this node is not a voter, and the voters have yet to elect a primary";
+        let primary = primary.ok_or(AttemptError::Transient(reason.into()))?;
+        return Ok(Decision::Enroll(primary.peer.clone()));
+    }
+    let count = membership.current.sync_follower_count;
+    if primary.is_some() && support.count_voters() <= count && mandate == Mandate::Ordinary {
+        return Err(AttemptError::Final(format!(
+            "the new primary would wait for {count} followers, but only {} other voters answered",
+            support.count_voters() - 1
+        )));
+    }
+    let term = match mandate {
+        Mandate::Ordinary => highest_term + 1,
+        // The clock tells apart two promotions that do not know of each other.
+        Mandate::Declared | Mandate::Lossy { .. } => {
+            let time_us = context.node.clock.get_unix_time().as_micros() as u64;
+            (highest_term + GENERATION_DISTANCE).max(time_us.min(MAX_CLOCK_TERM))
+        }
+    };
+    choose_epoch_lsn(context, &support, mandate, term)
+        .map_err(|wait| AttemptError::Final(wait.message))?;
+    let others =
+        (support.get_supporters().iter()).filter(|state| state.process_id != own.process_id);
+    let plan = Plan {
+        term,
+        mandate,
+        overrides,
+        primary: primary.map(|state| state.peer.clone()),
+        supporters: others.copied().cloned().collect(),
+    };
+    Ok(Decision::Stand(
+        plan,
+        primary.or(support.find_source()).cloned(),
+    ))
+}
+
+fn explain_refusal(support: &Support<'_>, wait: WaitStatus, overrides: Overrides) -> AttemptError {
+    if wait.reason == WaitReason::Election {
+        return AttemptError::Transient(wait.message);
+    }
+    let (problem, flags) = match overrides.promote.accepts_data_loss {
+        false => (
+            "cannot prove that no acknowledged commit is lost",
+            "--accept-data-loss",
+        ),
+        true => (
+            "without a majority that leaves them unable to commit, the other voters could have a \
+             primary too",
+            "--without-majority once they are stopped permanently",
+        ),
+    };
+    AttemptError::Final(format!(
+        "{problem}: {} of {} voters answered; {}. Restore the missing nodes, or pass {flags}",
+        support.count_voters(),
+        support.get_membership().current.voters.len(),
+        wait.message
+    ))
+}
+
 fn find_primary(answers: &[MemberState], term: u64) -> Option<&MemberState> {
     (answers.iter())
-        .filter(|state| state.role == ReportedRole::Primary && state.term == term)
+        .filter(|state| state.role == Role::Primary && state.term == term)
         .max_by_key(|state| state.has_live_primary)
 }

@@ -5,18 +5,13 @@
 
 use std::time::Duration;
 
-use rand::Rng;
-use waybill_engine::{Database, EpochStart};
-
+use super::epoch::start_epoch;
 use super::{AttemptError, Campaign, Plan, Stage, report_competing_candidate};
-use crate::failover::leader::is_oldest_membership_committed;
-use crate::failover::proof::Proof;
-use crate::failover::quorum::Support;
-use crate::failover::{Survey, get_log_rank};
-use crate::protocol::{Action, MemberState, Vote, find_epoch_end};
-use crate::repaired_end::infer_repaired_lsn;
+use crate::failover::Context;
+use crate::failover::quorum::names_followers;
+use crate::failover::support::{Mandate, Support};
+use crate::protocol::{Action, Ballot, LogRank, MemberList, MemberState};
 
-#[derive(Clone)]
 pub(super) struct Voting {
     plan: Plan,
     /// The states of the nodes that have handled the ballot.
@@ -26,164 +21,165 @@ pub(super) struct Voting {
     next_survey_at: Duration,
 }
 
-impl Voting {
-    pub fn new(plan: Plan) -> Self {
-        Self {
+fn includes_process<'a>(
+    states: impl IntoIterator<Item = &'a MemberState>,
+    state: &MemberState,
+) -> bool {
+    (states.into_iter()).any(|other| other.process_id == state.process_id)
+}
+
+impl Plan {
+    /// Returns the support of `voters`, if that makes `own` the primary.
+    fn count_votes<'a>(
+        &self,
+        context: &'a Context,
+        own: &'a MemberState,
+        voters: &[&'a MemberState],
+    ) -> Option<Support<'a>> {
+        let is_planned = |state: &&MemberState| includes_process(&self.supporters, state);
+        if self.mandate == Mandate::Ordinary {
+            let support = Support::new(context, own, voters.iter().copied())?;
+            return support.check_votes().is_ok().then_some(support);
+        }
+        // A copy that the promotion does not need has no vote.
+        let has_voted = |state: &MemberState| {
+            includes_process(voters.iter().copied(), state) || !self.counts_vote_of(state)
+        };
+        Support::new(context, own, voters.iter().copied().filter(is_planned))
+            .filter(|_| self.supporters.iter().all(has_voted))
+    }
+
+    /// Returns whether this plan, which is that of a forced promotion, needs the vote of `state`. A
+    /// copy takes a new node id instead if its original votes, or the operator accepts no risk for it.
+    pub fn counts_vote_of(&self, state: &MemberState) -> bool {
+        let is_original =
+            |other: &MemberState| other.peer.node_id == state.peer.node_id && !other.is_copy;
+        !state.is_copy
+            || ((state.is_trusted || self.mandate != Mandate::Declared)
+                && !self.supporters.iter().any(is_original))
+    }
+}
+
+impl Campaign {
+    /// Enters the term of `plan` and sends the ballots, if the plan holds for the fetched log too.
+    pub(super) fn request_votes(
+        &mut self,
+        now: Duration,
+        context: &mut Context,
+        plan: Plan,
+        own: &MemberState,
+    ) -> Result<Stage, AttemptError> {
+        let support = Support::new(context, own, &plan.supporters).filter(|support| {
+            support.choose_mandate(now, plan.overrides) == Ok(plan.mandate)
+                && (plan.mandate != Mandate::Ordinary || support.may_stand())
+        });
+        let reason = "the fetched frames name other members";
+        let support = support.ok_or(AttemptError::Transient(reason.into()))?;
+        context.node.get_shared().become_candidate();
+        if let Some(request) = &mut self.request {
+            request.has_taken_effect = true;
+        }
+        if plan.supporters.is_empty() {
+            let result = start_epoch(context, &support, &plan);
+            context.outage.ballot_count += 1;
+            return result;
+        }
+        let ballot = create_ballot(&support, &plan, own);
+        context.outage.ballot_count += 1;
+        (context.node.cast_vote(now, &ballot))
+            .map_err(|error| AttemptError::Final(error.to_string()))?;
+        let mut addresses = context.node.list_member_addresses(false);
+        addresses.extend(
+            plan.supporters
+                .iter()
+                .map(|state| state.peer.address.clone()),
+        );
+        context
+            .survey
+            .ask_nodes(now, Action::Vote(ballot), addresses);
+        Ok(Stage::Voting(Voting {
             plan,
             answers: Vec::new(),
             deadline: None,
             next_survey_at: Duration::ZERO,
-        }
+        }))
     }
 }
 
-fn includes_process(states: &[MemberState], state: &MemberState) -> bool {
-    states.iter().any(|other| other.process == state.process)
+fn create_ballot(support: &Support<'_>, plan: &Plan, own: &MemberState) -> Ballot {
+    let forced = (plan.supporters.iter())
+        .filter(|state| plan.mandate != Mandate::Ordinary && plan.counts_vote_of(state));
+    let membership = super::epoch::create_membership(support, plan);
+    Ballot {
+        term: plan.term,
+        candidate: own.peer.clone(),
+        process_id: own.process_id,
+        log: own.log.unwrap_or_default(),
+        members: MemberList {
+            rank: LogRank {
+                term: plan.term,
+                lsn: 0,
+            },
+            peers: membership.list_members().cloned().collect(),
+            is_required: names_followers(&membership),
+        },
+        forced_process_ids: forced.map(|state| state.process_id).collect(),
+    }
 }
 
-fn has_voted_for(state: &MemberState, candidate: &MemberState, term: u64) -> bool {
-    state.votes.contains(&Vote {
-        term,
-        candidate: candidate.peer.clone(),
-        process_id: candidate.process.id,
-    })
-}
-
-impl Campaign {
-    /// Returns [`Stage::Won`], or [`Stage::Voting`] while late votes can still decide the election.
-    pub(super) fn collect_votes(
-        &self,
+impl Voting {
+    /// Returns [`Stage::Won`], or `None` while late votes can still decide the election.
+    pub fn collect_votes(
+        &mut self,
         now: Duration,
-        mut voting: Voting,
+        context: &mut Context,
         own: &MemberState,
-        database: &Database,
-        survey: &mut Survey,
-    ) -> Result<Stage, AttemptError> {
-        let (plan, timings) = (&voting.plan, self.node.options.timings);
-        let is_first_round = voting.deadline.is_none();
-        // A primary that the plan omits has not shown by a pause that its voters have settled.
-        let primary_id = (database.get_memberships().last()).map(|last| last.membership.primary_id);
-        let is_omitted_primary = |state: &MemberState| {
-            matches!(plan.proof, Proof::Exclusive)
-                && primary_id == Some(state.peer.node_id)
-                && !includes_process(&plan.supporters, state)
-        };
-        for state in survey.get_answers() {
-            if (is_first_round || state.term >= plan.term)
-                && !is_omitted_primary(state)
-                && !includes_process(&voting.answers, state)
-            {
-                voting.answers.push(state.clone());
-            }
-        }
-        let states = voting.answers.iter().chain([own]);
-        let mut supporters: Vec<_> = states
-            .filter(|state| has_voted_for(state, own, plan.term))
-            .collect();
-        if own.term > plan.term || !supporters.contains(&own) {
+    ) -> Result<Option<Stage>, AttemptError> {
+        let (plan, survey, timings) = (&self.plan, &context.survey, context.node.options.timings);
+        let vote = Some((plan.term, own.process_id));
+        if own.term > plan.term || own.vote != vote {
             return Err(report_competing_candidate(own.term));
         }
-        if plan.proof.is_met_by(database, &supporters, &plan.lost_ids) {
-            return Ok(self.plan_epoch(now, plan, database, &supporters));
+        let is_first_round = self.deadline.is_none();
+        for state in survey.get_answers() {
+            if (is_first_round || state.term >= plan.term)
+                && !includes_process(&self.answers, state)
+            {
+                self.answers.push(state.clone());
+            }
+        }
+        // A node without a database has no term to enter, and nothing that a vote would protect.
+        let mut voters: Vec<&MemberState> = (self
+            .answers
+            .iter()
+            .filter(|state| state.vote == vote || state.is_empty))
+        .collect();
+        if let Some(support) = plan.count_votes(context, own, &voters) {
+            return start_epoch(context, &support, plan).map(Some);
         }
         let is_round_over =
             survey.is_complete() || now >= survey.get_due_time() + timings.election_timeout / 5;
-        if !is_round_over || now < voting.next_survey_at {
-            return Ok(Stage::Voting(voting));
+        if !is_round_over || now < self.next_survey_at {
+            return Ok(None);
         }
 
-        let error = AttemptError::Transient(format!(
-            "term {} got only {} votes",
-            plan.term,
-            supporters.len()
-        ));
+        let error = format!("term {} got only {} votes", plan.term, voters.len() + 1);
         let is_late = |state: &&MemberState| {
-            state.process != own.process
-                && !includes_process(&voting.answers, state)
+            !includes_process(&self.answers, state)
                 && (is_first_round || includes_process(survey.get_answers(), state))
         };
-        let late_voters: Vec<_> = plan.supporters.iter().filter(is_late).collect();
-        supporters.extend(&late_voters);
-        if !plan.proof.is_met_by(database, &supporters, &plan.lost_ids) {
-            return Err(error);
+        let late_voters: Vec<&MemberState> = plan.supporters.iter().filter(is_late).collect();
+        voters.extend(&late_voters);
+        if plan.count_votes(context, own, &voters).is_none() {
+            return Err(AttemptError::Transient(error));
         }
-        if now >= *(voting.deadline).get_or_insert(now + 2 * self.node.get_election_backoff()) {
-            self.record_stalled_processes(late_voters.iter().map(|state| state.process.id));
-            return Err(error);
+        if now >= *(self.deadline).get_or_insert(now + 2 * context.get_election_backoff()) {
+            (context.outage.stalled_ids).extend(late_voters.iter().map(|state| state.process_id));
+            return Err(AttemptError::Transient(error));
         }
         let addresses = late_voters.iter().map(|state| state.peer.address.clone());
-        survey.ask_nodes(now, Action::Describe, addresses.collect());
-        voting.next_survey_at = now + timings.reconnect_interval;
-        Ok(Stage::Voting(voting))
-    }
-
-    /// Returns [`Stage::Won`] for the votes of `supporters`.
-    fn plan_epoch(
-        &self,
-        now: Duration,
-        plan: &Plan,
-        database: &Database,
-        supporters: &[&MemberState],
-    ) -> Stage {
-        let support = Support {
-            memberships: &database.get_memberships(),
-            log_term: get_log_rank(database).term,
-            supporters,
-            lost_ids: &[],
-        };
-        let processes = (supporters.iter()).map(|state| (state.peer.clone(), state.process));
-        let is_restart = self.request.is_none() && self.node.get_record().resumption.is_some();
-        let mut membership = (self.node).create_epoch_membership(database, processes, is_restart);
-        let old_primary_id = (support.memberships.last()).map(|last| last.membership.primary_id);
-        // An asynchronous primary that has not voted may still be running.
-        let deposed_id =
-            old_primary_id.filter(|&node_id| plan.jump_lsn.is_some() && !support.includes(node_id));
-        let inherits_voter_sets = match database.is_synchronous() {
-            true => !is_oldest_membership_committed(database),
-            false => support.may_have_uncovered_change(membership.primary_id),
-        };
-        let is_new_voter = (support.memberships.last())
-            .is_some_and(|last| last.membership.find_voter(membership.primary_id).is_none());
-        let mut discards_uncommitted_frames = false;
-        match &plan.proof {
-            Proof::Unanimous(node_ids) => {
-                (membership.voters).retain(|peer| node_ids.contains(&peer.node_id));
-                discards_uncommitted_frames = support.may_miss_later_commits();
-                for state in supporters {
-                    let end_lsn = find_epoch_end(&database.get_epochs(), state.epoch_id);
-                    database.advance_quorum_lsn(state.applied_lsn.min(end_lsn.unwrap_or(0)));
-                }
-            }
-            // The followers must stay the same while a change is pending: the next winner may know only
-            // them, and assumes that they differ from the earlier ones by one voter.
-            _ if is_new_voter && inherits_voter_sets => {
-                (membership.voters).retain(|peer| Some(peer.node_id) != old_primary_id);
-            }
-            _ if plan.keeps_old_primary => {}
-            // It enrolls again if it returns. Until then, no commit or lease of its successor needs it.
-            _ => (membership.voters).retain(|peer| Some(peer.node_id) != deposed_id),
-        }
-        let voter_sets = match plan.proof {
-            Proof::Unanimous(_) => Vec::new(),
-            _ if !inherits_voter_sets => Vec::new(),
-            _ => support.list_inherited_voter_sets(membership.primary_id, &plan.lost_ids),
-        };
-        let leases = supporters.iter().map(|state| state.remaining_lease);
-        Stage::Won {
-            epoch: EpochStart {
-                id: self.node.shared.lock().random.random(),
-                term: plan.term,
-                jump_lsn: plan.jump_lsn,
-                membership: Some(membership),
-            },
-            supporter_ids: (supporters.iter().map(|state| state.peer.node_id)).collect(),
-            voter_sets,
-            start_time: now + deposed_id.and(leases.max()).unwrap_or_default(),
-            discards_uncommitted_frames,
-            repaired_ends: (supporters.iter().filter_map(|state| state.repaired_end)).collect(),
-            repaired_lsn: (supporters.iter())
-                .filter_map(|state| infer_repaired_lsn(database, state))
-                .max(),
-        }
+        (context.survey).ask_nodes(now, Action::Describe, addresses.collect());
+        self.next_survey_at = now + timings.reconnect_interval;
+        Ok(None)
     }
 }

@@ -1,0 +1,97 @@
+//! Says for whom a primary waits.
+
+use std::time::Duration;
+
+use waybill_engine::Membership;
+
+use super::Leader;
+use crate::failover::Context;
+use crate::failover::quorum::is_quorum;
+use crate::failover::support::describe_missing_voters;
+use crate::protocol::Report;
+use crate::wait::join_addresses;
+use crate::{Peer, WaitReason, WaitStatus};
+
+impl Leader {
+    /// Returns for whom commits or `MAXLAG` have been waiting for an election timeout, if any do.
+    pub(super) fn describe_wait(&self, now: Duration, context: &Context) -> Option<WaitStatus> {
+        let (logged, roster) = (self.get_membership(), self.create_roster(now));
+        let (membership, participants) = (&logged.membership, roster.list_participants());
+        let (voter_count, count) = (
+            membership.current.voters.len(),
+            membership.current.sync_follower_count,
+        );
+        let timeout = self.node.options.timings.election_timeout;
+        let confirmed_time = self.tracker.get_confirmed_time(now);
+        let is_unconfirmed =
+            confirmed_time.map_or(now - self.started_at, |time| time.get_age(now)) >= timeout;
+        let is_absent_for_long = self
+            .absent_voters
+            .values()
+            .any(|&since| now >= since + timeout);
+        let live_count = roster.count_live_voters(&membership.current);
+        if (is_unconfirmed && !is_quorum(membership, &participants))
+            || (is_absent_for_long && live_count <= count && count < voter_count)
+        {
+            let clause = describe_missing_voters(context, membership, &participants);
+            let cause = match membership.is_synchronous()
+                || self.database.get_applied_lsn() < self.tracker.first_lsn
+            {
+                true => "commits wait for more voters",
+                false => {
+                    "MAXLAG is refused until more voters answer, as they may have promoted another node"
+                }
+            };
+            let message = format!("{cause} {}", clause.message);
+            return Some(WaitStatus { message, ..clause });
+        }
+        if voter_count <= count {
+            let message = format!(
+                "commits wait for {count} synchronous followers, but only {} followers are voters; \
+                 start more, or run `waybill member add` for removed ones",
+                voter_count - 1
+            );
+            return Some(WaitStatus::new(WaitReason::SyncFollowers, message));
+        }
+        let damaged = self.list_live_voters(membership, |report| report.withheld_lsn.is_some());
+        if !damaged.is_empty() && live_count.saturating_sub(damaged.len()) <= count {
+            let message = format!(
+                "commits wait for a checkpoint past damaged log on {}; correct the fault that \
+                 `health` reports there, or start another voter",
+                join_addresses(&damaged)
+            );
+            return Some(WaitStatus::for_nodes(
+                WaitReason::StalledVoters,
+                damaged,
+                message,
+            ));
+        }
+        // Such a voter reads no heartbeat.
+        let paused = self.list_live_voters(membership, |report| {
+            report.has_paused
+                && (report.heartbeat_time).is_none_or(|time| time.get_age(now) >= timeout)
+        });
+        let is_blocked = is_unconfirmed || live_count.saturating_sub(paused.len()) <= count;
+        (is_blocked && !paused.is_empty()).then(|| {
+            let message = format!(
+                "commits wait for more voters, as {} cannot append; correct the fault that `health` \
+                 reports there",
+                join_addresses(&paused)
+            );
+            WaitStatus::for_nodes(WaitReason::StalledVoters, paused, message)
+        })
+    }
+
+    fn list_live_voters(
+        &self,
+        membership: &Membership,
+        has_fault: impl Fn(&Report) -> bool,
+    ) -> Vec<Peer> {
+        (self.live.iter())
+            .filter(|follower| {
+                membership.has_vote(follower.voter.peer.node_id) && has_fault(&follower.report)
+            })
+            .map(|follower| follower.voter.peer.clone())
+            .collect()
+    }
+}

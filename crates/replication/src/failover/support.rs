@@ -1,0 +1,580 @@
+//! Decides whether the nodes that support a candidate suffice to make it the primary. The same
+//! functions judge the answers to a survey and the votes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use waybill_engine::{Database, LoggedMembership, Membership, VoterSet, is_same_generation};
+
+use super::quorum::{
+    Participant, admits_processes, count_voters, has_half_of_voters, includes_node, is_quorum,
+    needs_last_primary,
+};
+use super::{Context, PromoteOptions};
+use crate::log_view::get_accepted_loss_term;
+use crate::protocol::{LogRank, MemberState};
+use crate::wait::{format_loss_advice, join_addresses};
+use crate::{NodeId, NodeState, Peer, Role, WaitReason, WaitStatus};
+
+/// What a candidate may do with its supporters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Mandate {
+    /// An election, which loses no acknowledged commit.
+    Ordinary,
+    /// A forced promotion, after the operator has declared voters lost or a directory current. A
+    /// returning node that holds further commits halts.
+    Declared,
+    /// A forced promotion that may discard commits.
+    Lossy {
+        /// Whether the missing voters could have a primary of their own.
+        lacks_majority: bool,
+    },
+}
+
+/// What the operator allows.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Overrides {
+    pub promote: PromoteOptions,
+    /// Whether the candidate's directory is declared current, and no election was possible in time.
+    pub trusts_directory: bool,
+}
+
+/// A candidate's log and its supporters.
+pub(super) struct Support<'a> {
+    context: &'a Context,
+    database: Arc<Database>,
+    logged: Arc<LoggedMembership>,
+    own: &'a MemberState,
+    log: LogRank,
+    /// Includes the candidate, and copied directories.
+    supporters: Vec<&'a MemberState>,
+}
+
+impl NodeState {
+    /// Returns the membership in which this node could be elected. The first primary of a database,
+    /// and that of a restored one, is its only voter.
+    pub(super) fn get_election_membership(&self) -> Option<Arc<LoggedMembership>> {
+        let create_first_membership = || {
+            let count = self.options.sync_follower_count.unwrap_or(0);
+            let membership = Membership::new(self.get_voter(), count);
+            Arc::new(LoggedMembership { lsn: 0, membership })
+        };
+        let is_first_primary = self.get_record().role == Role::Primary;
+        (self.get_membership()).or_else(|| is_first_primary.then(create_first_membership))
+    }
+}
+
+impl<'a> Support<'a> {
+    /// Returns `None` if the node in the state `own` has no log with members. It ignores those of
+    /// `others` that cannot vote, or have its node id.
+    pub fn new(
+        context: &'a Context,
+        own: &'a MemberState,
+        others: impl IntoIterator<Item = &'a MemberState>,
+    ) -> Option<Self> {
+        let can_vote = |state: &&MemberState| {
+            (state.log.is_some() || state.is_empty) && state.peer.node_id != own.peer.node_id
+        };
+        Some(Self {
+            database: context.node.get_database()?,
+            logged: context.node.get_election_membership()?,
+            log: own.log?,
+            supporters: others.into_iter().filter(can_vote).chain([own]).collect(),
+            context,
+            own,
+        })
+    }
+
+    pub fn get_membership(&self) -> &Membership {
+        &self.logged.membership
+    }
+
+    pub fn get_own_state(&self) -> &'a MemberState {
+        self.own
+    }
+
+    pub fn get_database(&self) -> &Arc<Database> {
+        &self.database
+    }
+
+    pub fn get_accepted_loss_term(&self) -> u64 {
+        get_accepted_loss_term(&self.database)
+    }
+
+    /// Returns whether the log names no members yet.
+    pub fn is_first_epoch(&self) -> bool {
+        self.logged.lsn == 0
+    }
+
+    /// Returns whether the candidate counts as a current voter, as an ordinary election requires.
+    pub fn may_stand(&self) -> bool {
+        self.get_membership()
+            .current
+            .contains(self.own.peer.node_id)
+            && (self.list_counted()).any(|state| state.process_id == self.own.process_id)
+    }
+
+    /// Returns the weakest override with which the supporters suffice, or for whom an election waits.
+    pub fn choose_mandate(
+        &self,
+        now: Duration,
+        overrides: Overrides,
+    ) -> Result<Mandate, WaitStatus> {
+        let Err(wait) = self.check_election(now) else {
+            return Ok(Mandate::Ordinary);
+        };
+        let PromoteOptions {
+            accepts_data_loss,
+            ignores_majority,
+        } = overrides.promote;
+        let declaration = self.check_lost_voters(now);
+        if matches!(declaration, Some(Ok(()))) || (overrides.trusts_directory && self.is_trusted())
+        {
+            return Ok(Mandate::Declared);
+        }
+        match self.excludes_other_primaries() {
+            true if accepts_data_loss => Ok(Mandate::Lossy {
+                lacks_majority: false,
+            }),
+            false if accepts_data_loss && ignores_majority => Ok(Mandate::Lossy {
+                lacks_majority: true,
+            }),
+            _ => Err(declaration.and_then(Result::err).unwrap_or(wait)),
+        }
+    }
+
+    /// Checks the votes of an ordinary election.
+    pub fn check_votes(&self) -> Result<(), WaitStatus> {
+        self.check_last_primary()?;
+        if !is_quorum(self.get_membership(), &self.list_participants()) {
+            return Err(self.describe_missing_voters());
+        }
+        self.check_followers()
+    }
+
+    fn check_election(&self, now: Duration) -> Result<(), WaitStatus> {
+        self.check_generation()?;
+        self.check_votes()?;
+        self.check_candidate_disk(now)
+    }
+
+    /// Returns the result of a promotion by all voters but the lost ones, if there are any.
+    fn check_lost_voters(&self, now: Duration) -> Option<Result<(), WaitStatus>> {
+        let (membership, participants) = (self.get_membership(), self.list_participants());
+        let is_present = |peer: &&Peer| includes_node(&participants, peer.node_id);
+        let mut missing = (membership.list_voters()).filter(|peer| !is_present(peer));
+        if missing.clone().next().is_none() || !missing.all(|peer| self.is_lost(peer.node_id)) {
+            return None;
+        }
+        if !(needs_last_primary(membership) || has_half_of_voters(membership, &participants)) {
+            return None;
+        }
+        let result = (self.check_last_primary()).and_then(|()| self.check_followers());
+        Some(result.and_then(|()| self.check_candidate_disk(now)))
+    }
+
+    /// Returns whether the operator's trust in the directories of the supporters replaces an election.
+    fn is_trusted(&self) -> bool {
+        let membership = self.get_membership();
+        let was_primary =
+            self.own.led_term >= self.log.term || membership.primary_id == self.own.peer.node_id;
+        if needs_last_primary(membership) {
+            return was_primary;
+        }
+        let states = self.supporters.iter();
+        let mut participants = Vec::new();
+        for state in states.filter(|state| state.is_trusted || !state.is_copy) {
+            let node_id = state.peer.node_id;
+            participants.push((node_id, state.process_id));
+            let voters = (membership.list_voter_sets()).filter_map(|set| set.find_voter(node_id));
+            let admitted_ids = voters.filter_map(|voter| voter.process_id);
+            participants
+                .extend((admitted_ids.map(|id| (node_id, id))).filter(|_| state.is_trusted));
+        }
+        let is_majority = |set: &VoterSet| 2 * count_voters(set, &participants) > set.voters.len();
+        is_quorum(membership, &participants)
+            || (was_primary && membership.list_voter_sets().all(is_majority))
+    }
+
+    /// Returns whether the missing voters can neither form a quorum nor force a promotion likewise.
+    fn excludes_other_primaries(&self) -> bool {
+        let states = self.supporters.iter().filter(|state| !state.is_empty);
+        let participants: Vec<Participant> =
+            (states.map(|state| (state.peer.node_id, state.process_id))).collect();
+        let membership = self.get_membership();
+        // A majority of the voters besides the old primary also intersects each majority of all.
+        let has_primary = includes_node(&participants, membership.primary_id);
+        (membership.list_voter_sets()).all(|set| {
+            2 * count_voters(set, &participants) >= set.voters.len() + usize::from(has_primary)
+        })
+    }
+
+    /// Returns the supporters that count without an override. The copy of a primary that has
+    /// acknowledged alone counts for itself, subject to [`Self::check_copy`].
+    fn list_counted(&self) -> impl Iterator<Item = &'a MemberState> + Clone {
+        let counts_own_copy = needs_last_primary(self.get_membership());
+        (self.supporters.iter().copied()).filter(move |state| {
+            !state.is_copy || (counts_own_copy && state.process_id == self.own.process_id)
+        })
+    }
+
+    fn list_participants(&self) -> Vec<Participant> {
+        (self
+            .list_counted()
+            .map(|state| (state.peer.node_id, state.process_id)))
+        .collect()
+    }
+
+    /// Returns the supporters that have led the last term of the log, or a later one.
+    fn list_last_primaries(&self) -> impl Iterator<Item = &'a MemberState> + Clone {
+        let log_term = self.log.term;
+        (self.list_counted()).filter(move |state| state.led_term >= log_term && !state.is_empty)
+    }
+
+    /// Returns whether a supporter is the very process that has led, and so holds each commit.
+    fn has_running_primary(&self) -> bool {
+        self.list_last_primaries().any(|state| state.has_led)
+    }
+
+    pub fn is_lost(&self, node_id: NodeId) -> bool {
+        self.context.outage.lost_ids.contains(&node_id)
+    }
+
+    /// Returns the highest term that a known node has seen.
+    pub fn get_highest_term(&self) -> u64 {
+        let states = (self.supporters.iter().copied()).chain(self.context.survey.get_answers());
+        states.map(|state| state.term).fold(self.log.term, u64::max)
+    }
+
+    /// Returns whether a forced promotion has started since the last frame. It may have won without
+    /// any of the supporters, and does not keep to their quorums.
+    pub fn has_unfinished_generation(&self) -> bool {
+        !is_same_generation(self.log.term, self.get_highest_term() + 1)
+    }
+
+    fn check_generation(&self) -> Result<(), WaitStatus> {
+        if !self.has_unfinished_generation() {
+            return Ok(());
+        }
+        Err(WaitStatus::new(
+            WaitReason::ForcedPromotion,
+            "a forced promotion has not finished here; start its node, or stop that for good and \
+             run `waybill promote --accept-data-loss` again",
+        ))
+    }
+
+    fn check_last_primary(&self) -> Result<(), WaitStatus> {
+        let membership = self.get_membership();
+        if !needs_last_primary(membership) || self.list_last_primaries().next().is_some() {
+            return Ok(());
+        }
+        let primary = Vec::from_iter(membership.find_voter(membership.primary_id).cloned());
+        let message = format!(
+            "waiting for the primary of term {} at {}, whose last commits no follower may hold; \
+             start it on its current disk, or if that disk is lost, run `waybill promote \
+             --accept-data-loss`",
+            self.log.term,
+            self.context.survey.describe_addresses(&primary)
+        );
+        Err(WaitStatus::for_nodes(
+            WaitReason::LastPrimary,
+            primary,
+            message,
+        ))
+    }
+
+    fn describe_missing_voters(&self) -> WaitStatus {
+        let clause = describe_missing_voters(
+            self.context,
+            self.get_membership(),
+            &self.list_participants(),
+        );
+        let message = format!(
+            "waiting for enough voters to elect a primary {}",
+            clause.message
+        );
+        WaitStatus { message, ..clause }
+    }
+
+    /// Returns the nodes whose votes are needed besides a quorum, because only they may hold a commit.
+    pub fn list_required_peers(&self) -> Vec<Peer> {
+        let membership = self.get_membership();
+        let is_sole_voter = membership.list_voters().count() == 1;
+        let needs_followers =
+            needs_last_primary(membership) && (is_sole_voter || !self.has_running_primary());
+        let mut peers = Vec::new();
+        if membership.is_legacy {
+            // Those formats could commit on fewer voters than a majority.
+            let has_small_quorum = |set: &&VoterSet| {
+                set.is_synchronous() && 2 * (set.sync_follower_count + 1) <= set.voters.len()
+            };
+            let sets = membership.list_voter_sets().filter(has_small_quorum);
+            peers.extend(
+                (sets
+                    .flat_map(VoterSet::list_peers)
+                    .chain(&membership.followers))
+                .cloned(),
+            );
+        } else if needs_followers {
+            peers.extend(membership.list_members().cloned());
+        }
+        if needs_followers {
+            // A follower stores the name of a new one before that gets any frame.
+            let lists = self.supporters.iter().map(|state| &state.members);
+            let later_lists =
+                lists.filter(|members| members.is_required && members.rank > self.log);
+            peers.extend(later_lists.flat_map(|members| members.peers.iter().cloned()));
+            let record = self.context.node.get_record();
+            let stored = record.required_peers.iter();
+            peers.extend((stored.filter(|peer| !is_retired(membership, peer.node_id))).cloned());
+        }
+        peers.retain(|peer| peer.node_id != self.own.peer.node_id);
+        peers.sort_by_key(|peer| peer.node_id);
+        peers.dedup_by_key(|peer| peer.node_id);
+        peers
+    }
+
+    fn check_followers(&self) -> Result<(), WaitStatus> {
+        let (mut peers, participants) = (self.list_required_peers(), self.list_participants());
+        peers.retain(|peer| {
+            !includes_node(&participants, peer.node_id) && !self.is_lost(peer.node_id)
+        });
+        if peers.is_empty() {
+            return Ok(());
+        }
+        let message = format!(
+            "waiting for the positions of followers {}, which may hold commits that this disk \
+             lacks{}; {TRUST_ADVICE}",
+            self.context.survey.describe_addresses(&peers),
+            format_loss_advice(&peers)
+        );
+        Err(WaitStatus::for_nodes(WaitReason::Followers, peers, message))
+    }
+
+    /// Checks what else can show that a disk is old or a clone.
+    fn check_candidate_disk(&self, now: Duration) -> Result<(), WaitStatus> {
+        if needs_last_primary(self.get_membership()) && !self.has_running_primary() {
+            self.check_new_upstream()?;
+            self.check_copy()?;
+            self.check_previous_address()?;
+            self.check_unknown_followers(now)?;
+        }
+        self.check_later_commits()
+    }
+
+    /// The operator may have pointed a former primary at its successor, or at another database.
+    fn check_new_upstream(&self) -> Result<(), WaitStatus> {
+        let node = &self.context.node;
+        match &node.options.follow {
+            Some(address)
+                if node.has_new_upstream
+                    && self.own.is_resuming
+                    && self.context.survey.get_node_id(address).is_none() =>
+            {
+                let message = format!(
+                    "waiting for the term of --follow {address}, as this node was the primary when \
+                     it stopped; start that node, or restart this one without --follow if it has no \
+                     successor"
+                );
+                Err(WaitStatus::new(WaitReason::NewUpstream, message))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A file-level copy leads only if its followers show that it was taken at the end of the log.
+    fn check_copy(&self) -> Result<(), WaitStatus> {
+        if !self.own.is_copy || self.own.is_trusted {
+            return Ok(());
+        }
+        let ahead = self
+            .supporters
+            .iter()
+            .filter(|state| state.log > self.own.log);
+        let peers: Vec<Peer> = ahead.map(|state| state.peer.clone()).collect();
+        let participants = self.list_participants();
+        let is_confirmed = (self.list_required_peers().iter())
+            .any(|peer| includes_node(&participants, peer.node_id));
+        let message = match (peers.is_empty(), is_confirmed && self.own.is_resuming) {
+            (true, true) => return Ok(()),
+            (true, false) => format!(
+                "waiting for a follower to confirm this copied data directory; {TRUST_ADVICE}"
+            ),
+            (false, _) => format!(
+                "this copied data directory is outdated, as followers {} are ahead of it; start its \
+                 original, which may hold further commits, or if that is lost, run `waybill promote \
+                 --accept-data-loss`",
+                join_addresses(&peers)
+            ),
+        };
+        Err(WaitStatus::for_nodes(
+            WaitReason::CopiedDirectory,
+            peers,
+            message,
+        ))
+    }
+
+    /// A restarted primary at a new address may be a clone, whose original acknowledges alone. Only an
+    /// answer or a refused connection shows that it does not.
+    fn check_previous_address(&self) -> Result<(), WaitStatus> {
+        let membership = self.get_membership();
+        let Some(logged) = membership.find_voter(membership.primary_id) else {
+            return Ok(());
+        };
+        let survey = &self.context.survey;
+        let may_be_original = |state: &MemberState| {
+            state.peer.node_id == logged.node_id
+                && !(state.is_empty || state.is_copy)
+                && (state.log.is_none() || state.led_term >= self.log.term)
+        };
+        if self.list_required_peers().is_empty()
+            || (self.list_last_primaries()).any(|state| state.peer.address == logged.address)
+            || self.own.peer.address == logged.address
+            || (survey.has_reached_host(&logged.address)
+                && !(survey
+                    .get_answers()
+                    .iter()
+                    .filter(|state| may_be_original(state)))
+                .any(|state| state.peer.address == logged.address))
+        {
+            return Ok(());
+        }
+        let nodes = vec![logged.clone()];
+        let message = format!(
+            "waiting until {}, the previous address of the primary, answers or refuses connections, \
+             as its disk may be a clone of one that runs there; {TRUST_ADVICE}",
+            survey.describe_addresses(&nodes)
+        );
+        Err(WaitStatus::for_nodes(
+            WaitReason::PreviousAddress,
+            nodes,
+            message,
+        ))
+    }
+
+    /// A disk that names no follower may be from before the first one. Running followers get a moment
+    /// to connect, and to answer a survey.
+    fn check_unknown_followers(&self, now: Duration) -> Result<(), WaitStatus> {
+        let survey = &self.context.survey;
+        let end_time =
+            survey.get_creation_time() + self.context.node.options.timings.fallback_delay;
+        match now >= end_time || self.is_first_epoch() || !self.list_required_peers().is_empty() {
+            true => Ok(()),
+            false => Err(WaitStatus::new(
+                WaitReason::Election,
+                "waiting briefly for followers that this disk does not know",
+            )),
+        }
+    }
+
+    /// Fails if a node has applied a commit that the most advanced log of the supporters lacks.
+    fn check_later_commits(&self) -> Result<(), WaitStatus> {
+        // The check is repeated once that log is fetched, unless it is a primary's.
+        if self.find_source().is_some()
+            || self
+                .supporters
+                .iter()
+                .any(|state| state.role == Role::Primary)
+        {
+            return Ok(());
+        }
+        let (epochs, loss_term) = (self.database.get_epochs(), self.get_accepted_loss_term());
+        let has_later_commits = |state: &&MemberState| {
+            !self.is_lost(state.peer.node_id)
+                && (state.committed)
+                    .is_some_and(|frame| frame.is_lost_in(&epochs, self.log.lsn, loss_term))
+        };
+        let states = self.context.outage.last_answers.values();
+        let peers: Vec<Peer> = (states
+            .filter(has_later_commits)
+            .map(|state| state.peer.clone()))
+        .collect();
+        if peers.is_empty() {
+            return Ok(());
+        }
+        let message = format!(
+            "{} has applied commits that this disk lacks; start it and the nodes that it waits for, or \
+             give those commits up with `waybill promote --accept-data-loss`{}",
+            join_addresses(&peers),
+            format_loss_advice(&peers)
+        );
+        Err(WaitStatus::for_nodes(
+            WaitReason::ForkedHistory,
+            peers,
+            message,
+        ))
+    }
+
+    /// Returns the supporter with the most advanced log, if that is not the candidate's.
+    pub fn find_source(&self) -> Option<&'a MemberState> {
+        let states = self.supporters.iter().copied();
+        (states.filter(|state| state.log > self.own.log)).max_by_key(|state| state.log)
+    }
+
+    /// Returns whether clients may know the LSNs of commits that only a lost state of the last
+    /// primary's disk held.
+    pub fn may_lack_unshipped_commits(&self) -> bool {
+        let is_current = |state: &MemberState| !state.has_lost_frames && state.log >= self.own.log;
+        needs_last_primary(self.get_membership()) && !self.list_last_primaries().any(is_current)
+    }
+
+    /// Returns how many current voters are among the supporters.
+    pub fn count_voters(&self) -> usize {
+        count_voters(&self.get_membership().current, &self.list_participants())
+    }
+
+    pub fn get_supporters(&self) -> &[&'a MemberState] {
+        &self.supporters
+    }
+}
+
+const TRUST_ADVICE: &str =
+    "if the primary's data directory is current, restart it with --trust-copied-directory";
+
+/// Returns whether `node_id` is a stored follower for which format version 1 did not wait. That
+/// format lists every node that has ever followed.
+fn is_retired(membership: &Membership, node_id: NodeId) -> bool {
+    let voters = &membership.current.voters;
+    membership.is_legacy
+        && voters.iter().all(|voter| voter.process_id.is_none())
+        && !membership.has_vote(node_id)
+        && (voters.len() > 1 || membership.removed_ids.contains(&node_id))
+}
+
+/// Returns the wait for the voters that are not among `participants`. Its message is a clause that
+/// names them and the remedies.
+pub(super) fn describe_missing_voters(
+    context: &Context,
+    membership: &Membership,
+    participants: &[Participant],
+) -> WaitStatus {
+    let is_absent = |peer: &&Peer| !includes_node(participants, peer.node_id);
+    let absent: Vec<Peer> = (membership.list_voters().filter(is_absent).cloned()).collect();
+    let sets = membership
+        .list_voter_sets()
+        .filter(|set| admits_processes(set));
+    let mut restarted: Vec<Peer> = (sets.flat_map(|set| &set.voters))
+        .filter(|voter| {
+            let admitted = voter.process_id.map(|id| (voter.peer.node_id, id));
+            !is_absent(&&voter.peer) && admitted.is_none_or(|id| !participants.contains(&id))
+        })
+        .map(|voter| voter.peer.clone())
+        .collect();
+    restarted.sort_by_key(|peer| peer.node_id);
+    restarted.dedup_by_key(|peer| peer.node_id);
+    let mut message = format!("(absent: {})", context.survey.describe_addresses(&absent));
+    if !restarted.is_empty() {
+        message += &format!(
+            "; one more voter is needed because a restarted one may have an old disk (restarted: {})",
+            join_addresses(&restarted)
+        );
+    }
+    let mut undeclared = absent.clone();
+    undeclared.retain(|peer| !context.outage.lost_ids.contains(&peer.node_id));
+    message += &format_loss_advice(&undeclared);
+    if !(needs_last_primary(membership) || has_half_of_voters(membership, participants)) {
+        message += "; if most voters are lost, run `waybill promote --accept-data-loss \
+                    --without-majority`";
+    }
+    WaitStatus::for_nodes(WaitReason::Voters, absent, message)
+}

@@ -1,0 +1,61 @@
+//! What the protocol reads from a node's log.
+
+use waybill_engine::{Database, Epoch, LoggedMembership, list_jumps};
+use waybill_wal::Lsn;
+
+use crate::failover::names_followers;
+use crate::protocol::{CommittedFrame, EpochIdentity, LogRank, MemberList};
+
+/// Returns the epoch of the frame at `lsn`.
+pub(crate) fn find_epoch(database: &Database, lsn: Lsn) -> Option<EpochIdentity> {
+    let epochs = database.get_epochs();
+    let &Epoch { id, term, .. } = epochs.iter().rfind(|epoch| epoch.first_lsn <= lsn)?;
+    Some(EpochIdentity { id, term })
+}
+
+/// Returns the rank of a log that ends with the frame at `lsn`.
+pub(crate) fn get_frame_rank(database: &Database, lsn: Lsn) -> LogRank {
+    let term = find_epoch(database, lsn).map_or(0, |epoch| epoch.term);
+    LogRank { term, lsn }
+}
+
+pub(crate) fn get_log_rank(database: &Database) -> LogRank {
+    get_frame_rank(database, database.get_appended_position().lsn)
+}
+
+pub(crate) fn get_last_epoch_id(database: &Database) -> Option<u64> {
+    database.get_epochs().last().map(|epoch| epoch.id)
+}
+
+pub(crate) fn get_committed_frame(database: &Database) -> Option<CommittedFrame> {
+    let lsn = database.get_quorum_lsn();
+    let epoch = find_epoch(database, lsn)?;
+    Some(CommittedFrame { epoch, lsn })
+}
+
+/// Returns the last term whose promotion has accepted the loss of commits, or 0.
+pub(crate) fn get_accepted_loss_term(database: &Database) -> u64 {
+    match database.get_membership() {
+        Some(logged) if !logged.membership.is_legacy => logged.membership.accepted_loss_term,
+        // Before format version 4, each jump at the start of a term did.
+        _ => {
+            let epochs = database.get_epochs();
+            let starts_term = |jump: &&Epoch| {
+                (epochs.iter().find(|epoch| epoch.term == jump.term)) == Some(*jump)
+            };
+            (list_jumps(&epochs).filter(starts_term).last()).map_or(0, |epoch| epoch.term)
+        }
+    }
+}
+
+/// Returns the members in `logged`, which is a frame of `term`.
+pub(crate) fn create_member_list(term: u64, logged: &LoggedMembership) -> MemberList {
+    MemberList {
+        rank: LogRank {
+            term,
+            lsn: logged.lsn,
+        },
+        peers: logged.membership.list_members().cloned().collect(),
+        is_required: names_followers(&logged.membership),
+    }
+}
