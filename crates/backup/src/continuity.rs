@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use tokio::time::timeout;
 use waybill_client::{Connection, Connector};
-use waybill_engine::{CheckpointPin, Epoch, STORE_DIRECTORY_NAME, get_epoch_id};
+use waybill_engine::{CheckpointPin, Epoch, STORE_DIRECTORY_NAME, get_epoch_id, list_jumps};
 use waybill_replication::protocol::CopyRequest;
 use waybill_replication::{CopyEvent, CopyStream, OfferedCheckpoint};
 use waybill_wal::{DatabaseId, Lsn};
@@ -29,14 +29,14 @@ pub struct HistoryConflict(pub Lsn);
 
 /// Checks that the node which has sent `offered` instead of the frames after `lsn` either had the
 /// archived frame at `lsn`, or has discarded it in a promotion and kept the frames before.
-/// `stream` has the log of that checkpoint.
+/// `stream` has the log of that checkpoint. Returns the last archived frame that the node has kept.
 pub async fn check_continuity(
     writer: &Writer,
     lsn: Lsn,
     offered: &OfferedCheckpoint,
     stream: &mut CopyStream,
     is_same_database: bool,
-) -> Result<()> {
+) -> Result<Lsn> {
     let (pin, epochs) = read_epochs(offered)?;
     let (earlier, later) = epochs.split_at(epochs.partition_point(|epoch| epoch.first_lsn <= lsn));
     // The node's last frame at or below `lsn`, and its epoch.
@@ -63,15 +63,17 @@ pub async fn check_continuity(
         None => is_same_database,
     };
     ensure!(is_continuous, HistoryConflict(lsn));
-    Ok(())
+    Ok(kept_lsn)
 }
 
 /// Checks that the history of `offered` has no LSN jump above `lsn`. Only the database id tells the
 /// jump of a promotion from that of a restore, which is always in the restored node's checkpoint.
 pub fn reject_later_jump(lsn: Lsn, offered: &OfferedCheckpoint) -> Result<()> {
-    let has_jump = |epoch: &Epoch| epoch.first_lsn > lsn.max(epoch.previous_lsn + 1);
     let (_, epochs) = read_epochs(offered)?;
-    ensure!(!epochs.iter().any(has_jump), HistoryConflict(lsn));
+    ensure!(
+        list_jumps(&epochs).all(|epoch| epoch.first_lsn <= lsn),
+        HistoryConflict(lsn)
+    );
     Ok(())
 }
 

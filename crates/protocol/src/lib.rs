@@ -1,29 +1,34 @@
 //! The wire protocol: RESP framing, the command grammar and the error codes. Performs no I/O.
 
 mod arguments;
+mod backup_status;
 mod command;
 mod duration;
 mod error;
 mod expiry;
 mod feed;
+mod find;
 pub mod limits;
 mod operation;
 mod query;
 mod reply;
 mod request;
 mod schema;
+mod schema_command;
+mod value;
 
 pub use arguments::{Arguments, OwnedArguments, parse_integer};
+pub use backup_status::BackupStatus;
 pub use command::{Command, CommandKind, Credentials, Hello};
 pub use duration::parse_duration;
 pub use error::{Error, ErrorCode, Quoted};
 pub use expiry::ExpiryBound;
 pub use feed::{FeedCursor, FeedRequest};
+pub use find::Find;
 pub use operation::{Assignments, Comparison, Condition, ExpectedVersion, Operation, RowAction};
 pub use query::{KeyRange, Query, ReadOptions};
 pub use reply::{ProtocolVersion, ReplyWriter, UnsizedArray};
 pub use request::{FramingError, Parsed, RequestParser, encode_command, encode_request};
-pub use schema::{Column, ColumnType, LogMode, TableDefinition};
-
-/// Precedes a schema version: after an `@` in the id of a schema command, and in its `CONFLICT`.
-pub const SCHEMA_VERSION_FIELD: &str = "schema_version=";
+pub use schema::{Column, LogMode, TableDefinition};
+pub use schema_command::{SCHEMA_VERSION_FIELD, SchemaAction, SchemaCommand};
+pub use value::{ColumnType, Value};

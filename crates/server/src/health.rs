@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use waybill_engine::MemoryPlan;
 use waybill_replication::{NodeStatus, Peer, Role, State, StreamState, UNKNOWN_LAG};
 use waybill_vfs::{FileSystem, OsFileSystem};
 
@@ -107,7 +108,7 @@ impl Health {
         };
         let mut streaming_count = 0;
         let mut missing_addresses = Vec::new();
-        for Peer { node_id, address } in &membership.voters {
+        for Peer { node_id, address } in membership.current.list_peers() {
             let mut followers = status.followers.iter();
             match followers.find(|follower| follower.peer.node_id == *node_id) {
                 _ if *node_id == status.node_id => {}
@@ -120,7 +121,12 @@ impl Health {
                 }
             }
         }
-        let required_count = membership.sync_follower_count;
+        let voters = &membership.current;
+        // With the primary, they must also be a majority.
+        let required_count = match voters.sync_follower_count {
+            0 => 0,
+            count => count.max(voters.voters.len() / 2),
+        };
         if streaming_count < required_count {
             let reason = format!(
                 "commits are blocked: {streaming_count} of the {required_count} required synchronous \
@@ -174,6 +180,16 @@ impl Health {
     }
 
     fn assess_resources(&mut self, context: &ServerContext) {
+        if let Some(database) = context.node.get_database()
+            && let Some(index_bytes) = database.get_store_statistics().unpinnable_index_bytes
+        {
+            let reason = format!(
+                "the indexes and filters of the table files do not fit in memory, which multiplies \
+                 the disk reads; raise --memory-limit to {}MiB",
+                MemoryPlan::choose_limit_for_index(index_bytes).div_ceil(1 << 20)
+            );
+            self.add_problem(Severity::Degraded, reason);
+        }
         if context.read_admission.is_overloaded() {
             let reason = "the disk is overloaded: some cold reads are refused";
             self.add_problem(Severity::Degraded, reason);

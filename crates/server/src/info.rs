@@ -52,11 +52,15 @@ pub fn list_info_fields(
         ("snapshot_count", context.snapshots.get_count() as u64),
     ];
     let last_backup = *context.last_backup.lock();
-    let backup_fields = last_backup.into_iter().flat_map(|(lsn, time)| {
+    let backup_fields = last_backup.into_iter().flat_map(|(status, time)| {
+        let interval = status.log_interval.map(|interval| interval.as_secs());
         [
-            ("backup_lsn", lsn),
-            ("backup_age_s", time.elapsed().as_secs()),
+            ("backup_lsn", status.lsn),
+            ("backup_age_s", (status.age + time.elapsed()).as_secs()),
+            ("backup_gap_lsn", status.gap_lsn.unwrap_or(0)),
         ]
+        .into_iter()
+        .chain(interval.map(|seconds| ("backup_interval_s", seconds)))
     });
     let certificate_field = context.get_security().certificate_validity.map(|validity| {
         let unix_time = validity.end_time.duration_since(SystemTime::UNIX_EPOCH);
@@ -70,26 +74,12 @@ pub fn list_info_fields(
     fields.extend(
         database_fields
             .into_iter()
-            .chain(database.as_deref().into_iter().flat_map(list_time_fields))
             .chain(server_fields)
             .chain(backup_fields)
             .chain(certificate_field)
             .map(|(name, value)| (name.to_owned(), value.to_string())),
     );
     fields
-}
-
-/// `waybill tail` relates its launch to the commits with these. Unknown values are omitted.
-fn list_time_fields(database: &Database) -> impl Iterator<Item = (&'static str, u64)> {
-    let (truncated_lsn, truncated_time_us) = database.find_truncated_commit().unzip();
-    let open_ms = database.get_open_duration().as_millis() as u64;
-    let fields = [
-        ("primary_time_us", database.estimate_primary_time_us()),
-        ("truncated_commit_lsn", truncated_lsn),
-        ("truncated_commit_time_us", truncated_time_us),
-        ("database_open_ms", Some(open_ms)),
-    ];
-    (fields.into_iter()).filter_map(|(name, value)| Some((name, value?)))
 }
 
 /// All values are 0 while the database is not open.

@@ -2,10 +2,10 @@
 //! with simulated disks, network and clocks, and checks it against a model after every step.
 //!
 //! ```text
-//! Cluster ─┬─ Machine ─ Process ─ NodeState, Database, Sender, Supervisor   (production code)
+//! Cluster ─┬─ Machine ─ Process ─ NodeDriver ─ the production state machines
 //!          ├─ Workload: clients and importers
 //!          ├─ faults
-//!          └─ World: random source, time, Network, Model, Trace
+//!          └─ World: random source, time, Network, Model, History, Trace
 //! ```
 //!
 //! The seed decides everything: the settings, the requests, which step runs next and which fault
@@ -25,7 +25,6 @@ mod cluster;
 mod faults;
 mod lost_nodes;
 mod model;
-mod network;
 mod node;
 mod operator;
 mod reads;
@@ -42,14 +41,13 @@ pub use bit_flips::sweep_bit_flips;
 pub use cluster::Cluster;
 pub use lost_nodes::WAITS_FOR_LOST_NODES;
 pub use node::{CrashKind, DiskFault};
-pub use runner::{Failure, run_cases, run_seed};
+pub use runner::{Failure, run_cases, run_seed, run_seed_twice};
 pub use settings::Settings;
 pub use sweep::sweep_disk_faults;
 pub use violation::{Check, Violation};
 pub use waits::WaitKind;
 pub use world::{Counters, Report};
 
-/// The index of a machine in its cluster.
-pub type NodeIndex = usize;
+pub use waybill_cluster_driver::NodeIndex;
 
 type Result<T = (), E = Violation> = std::result::Result<T, E>;

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use waybill_cluster_driver::choose_log_uniform;
 use waybill_engine::DatabaseOptions;
 use waybill_replication::{NodeOptions, ReplicationTimings};
 use waybill_wal::{DatabaseId, LogOptions};
 
 use crate::NodeIndex;
-use crate::world::choose_log_uniform;
 
 pub(crate) const DATA_DIRECTORY: &str = "/var/data";
 
@@ -76,6 +76,8 @@ impl Settings {
             memory_limit_bytes: choose_size(64 << 10..16 << 20),
             log_retention_bytes: choose_size(1 << 10..4 << 20),
             log_retention_time: Duration::ZERO,
+            log_retention_store_fraction: 0.0,
+            scrub_period: DatabaseOptions::default().scrub_period,
             checkpoint_interval_bytes: choose_size(1 << 10..512 << 10),
             follower_checkpoint_scale: DatabaseOptions::default().follower_checkpoint_scale,
             descriptor_limit: DatabaseOptions::default().descriptor_limit,
@@ -240,7 +242,7 @@ impl Settings {
             data_directory: PathBuf::from(DATA_DIRECTORY),
             advertise_address: self.format_address(index),
             follow: self.upstreams[index].map(|upstream| self.format_address(upstream)),
-            sync_follower_count: self.failover,
+            sync_follower_count: self.failover.or(Some(0)),
             allow_stale_reads: self.allows_stale_reads,
             database: self.database.clone(),
             // About a tenth of the defaults, so that a run spends few steps on waiting.

@@ -11,6 +11,7 @@ from typing import Any, Literal
 from waybill.commits import Committer, check_commit_ids, create_unsent_error
 from waybill.errors import ConnectError, OutcomeUnknownError, PipelineError, WaybillError
 from waybill.feed import ChangeFeed
+from waybill.find import Count, Find, iter_pages
 from waybill.imports import Import
 from waybill.monitor import Monitor, Options
 from waybill.query import Get, Query, ReadReply, Scan, encode_queries
@@ -97,21 +98,21 @@ class Client:
     def create_table(self, table: Table[Any]) -> int:
         """Creates `table`. Succeeds if it exists with the same definition."""
         command = [b"TABLE.CREATE", *table.encode_definition()]
-        return self._session.execute_schema_change(command)
+        return self._session.execute_schema_command(b"TABLE.GUARD", command)
 
     def add_column(self, table: Table[Any], column: str) -> int:
         """Adds the column for a field of the table's dataclass. Succeeds if it exists."""
         command = [b"TABLE.ADDCOLUMN", *table.encode_column_definition(column)]
-        return self._session.execute_schema_change(command)
+        return self._session.execute_schema_command(b"TABLE.GUARD", command)
 
     def set_log_mode(self, table: Table[Any], mode: Literal["ROWS", "CHANGES"]) -> int:
         """Sets whether the feed has whole rows for the later updates of `table`."""
         command = [b"TABLE.SETLOG", table.encoded_name, mode.encode()]
-        return self._session.execute_schema_change(command)
+        return self._session.execute_schema_command(b"TABLE.GUARD", command)
 
     def drop_table(self, table: Table[Any]) -> int:
         """Drops `table` with its rows, and aborts the imports into it."""
-        lsn = self._session.execute_drop(table.encoded_name)
+        lsn = self._session.execute_schema_command(b"TABLE.DROP", [table.encoded_name])
         self._session.schemas.clear()
         return lsn
 
@@ -202,6 +203,28 @@ class Client:
     def scan(self, scan: Scan[T]) -> list[Row[T]]:
         """Returns the rows that `scan` selects. See `open_snapshot` for long scans."""
         return self.read(scan)[scan]
+
+    def find(self, find: Find[T]) -> list[Row[T]]:
+        """Returns the rows that `find` selects, all from one state.
+
+        That takes one request, or a snapshot if one request may not examine enough rows.
+        """
+        return [row for page in self._read_all_pages(find) for row in page.rows]
+
+    def count(self, find: Find[Any]) -> int:
+        """Returns the number of rows that `find` selects, in one state. It reads as `find` does."""
+        return sum(page.count for page in self._read_all_pages(Count(find)))
+
+    def _read_all_pages(self, query: Any) -> list[Any]:
+        """Returns the pages of `query`, which is a `Find` or a `Count`."""
+        reply = self.read(query)
+        page = reply[query]
+        if (remainder := query.continue_after(page)) is None:
+            return [page]
+        with self.open_snapshot() as snapshot:
+            if snapshot.lsn == reply.lsn:
+                return [page, *iter_pages(snapshot.read, remainder)]
+            return list(iter_pages(snapshot.read, query))
 
     def open_snapshot(self) -> Snapshot:
         """Pins a state that reflects all that this session has seen, on a node not isolated."""

@@ -28,6 +28,12 @@ class ServerError(WaybillError):
         return int(match[1]) if match else None
 
     @property
+    def commit_lsn(self) -> int | None:
+        """The LSN at which the id of a `COMMITTED` reply has committed with other operations."""
+        match = re.match(r"COMMITTED lsn=(\d+)", str(self))
+        return int(match[1]) if match else None
+
+    @property
     def primary_address(self) -> str | None:
         """The address that a `READONLY` reply names."""
         match = re.match(r"READONLY .*primary=(\S+)$", str(self))
@@ -36,7 +42,7 @@ class ServerError(WaybillError):
     @property
     def schema_version(self) -> int | None:
         """The schema version that the id of a refused schema command must name."""
-        match = re.fullmatch(r"CONFLICT the id must name schema_version=(\d+)", str(self))
+        match = re.fullmatch(r"CONFLICT VERSION .* has schema_version=(\d+)", str(self))
         return int(match[1]) if match else None
 
     @property

@@ -17,25 +17,22 @@ async fn commit_is_resent_with_the_same_id() {
 }
 
 #[tokio::test]
-async fn schema_change_is_fenced_only_after_a_lost_attempt() {
-    let script = [DISCONNECT, ":7", "$-1", ":8", "-ERR unknown command", ":9"];
-    let primary = MockNode::start("primary", &script).await;
+async fn schema_change_is_resent_under_its_id() {
+    let primary = MockNode::start("primary", &[DISCONNECT, ":7"]).await;
     let client = Client::connect([&primary.address]).await.unwrap();
-    for expected in 7..=9 {
-        assert_eq!(client.create_table("t", &[], None).await.unwrap(), expected);
-    }
+    assert_eq!(client.create_table("t", &[], None).await.unwrap(), 7);
     let requests = primary.get_requests();
-    let guard_id = requests[2].strip_prefix("COMMIT.RESOLVE ").unwrap();
-    assert_eq!(
-        requests[0],
-        format!("TABLE.GUARD {guard_id} TABLE.CREATE t")
+    assert_eq!(requests, vec![requests[0].clone(); 2]);
+    assert!(requests[0].starts_with("TABLE.GUARD "), "{requests:?}");
+    assert!(
+        requests[0].ends_with("@lsn3 AFTER 3 VERSION 3 TABLE.CREATE t"),
+        "{requests:?}"
     );
-    assert_eq!(requests[5], "TABLE.CREATE t");
 }
 
 #[tokio::test]
 async fn schema_change_whose_fence_fails_is_ambiguous() {
-    let primary = MockNode::start("primary", &[DISCONNECT, ":7", "-NOPERM"]).await;
+    let primary = MockNode::start("primary", &[DISCONNECT, "-ERR limit", "-NOPERM"]).await;
     let client = Client::connect([&primary.address]).await.unwrap();
     let error = client.create_table("t", &[], None).await.unwrap_err();
     assert!(error.is_ambiguous(), "{error}");
@@ -43,15 +40,16 @@ async fn schema_change_whose_fence_fails_is_ambiguous() {
 
 #[tokio::test]
 async fn schema_commands_name_the_version_of_their_refusal() {
-    let script = ["-CONFLICT the id must name schema_version=5", ":7"].repeat(2);
-    let primary = MockNode::start("primary", &script).await;
+    let conflict =
+        "-CONFLICT VERSION 3 is outdated: table \"schema_version=1\" has schema_version=5";
+    let primary = MockNode::start("primary", &[conflict, ":7"]).await;
     let client = Client::connect([&primary.address]).await.unwrap();
-    assert_eq!(client.create_table("t", &[], None).await.unwrap(), 7);
     assert_eq!(client.drop_table("t").await.unwrap(), 7);
-    for (request, version) in primary.get_requests().iter().zip([0, 5, 0, 5]) {
-        let tag = format!("@schema_version={version}");
-        assert!(request.contains(&tag), "{request}");
-    }
+    let requests = primary.get_requests();
+    assert!(
+        requests[0].ends_with("VERSION 3 t") && requests[1].ends_with("VERSION 5 t"),
+        "{requests:?}"
+    );
 }
 
 #[tokio::test]
@@ -68,7 +66,7 @@ async fn rejection_after_a_lost_attempt_is_resolved() {
     let cases: [(&[&str], _); 3] = [
         (&["$-1"], Err(Some(ErrorCode::Conflict))),
         (&[":7", ":7"], Ok(7)),
-        (&[":7", "-ERR id reused"], Err(Some(ErrorCode::Invalid))),
+        (&[":7", "-COMMITTED lsn=7"], Err(Some(ErrorCode::Committed))),
     ];
     for (last_replies, expected) in cases {
         let script = [&[DISCONNECT, "-CONFLICT operation=0"], last_replies].concat();
@@ -78,6 +76,14 @@ async fn rejection_after_a_lost_attempt_is_resolved() {
         assert_eq!(result.map_err(|error| error.get_code()), expected);
         assert_eq!(primary.get_requests()[2], "COMMIT.RESOLVE a AFTER 3");
     }
+}
+
+#[tokio::test]
+async fn id_that_has_committed_with_other_operations_is_a_definite_error() {
+    let primary = MockNode::start("primary", &[DISCONNECT, "-COMMITTED lsn=7"]).await;
+    let client = Client::connect([&primary.address]).await.unwrap();
+    let result = client.commit_with_id("a", &build_transaction()).await;
+    assert!(matches!(result, Err(Error::Server(error)) if error.get_commit_lsn() == Some(7)));
 }
 
 #[tokio::test]

@@ -5,9 +5,7 @@ use std::sync::Arc;
 
 use hashbrown::HashTable;
 use waybill_prefetch::prefetch;
-use waybill_protocol::{
-    Arguments, Column, Error, ExpiryBound, LogMode, Operation, TableDefinition,
-};
+use waybill_protocol::{Arguments, Error, Operation, SchemaAction, SchemaCommand};
 use waybill_store::TableId;
 use waybill_wal::Lsn;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -18,7 +16,7 @@ use super::recent_writes::RowImage;
 use super::speculation::{Reuse, RowEffect};
 use super::{ClientId, Span};
 use crate::catalog::Catalog;
-use crate::commit_ids::{ID_TABLE, IdKey, get_id_key};
+use crate::commit_ids::{ID_TABLE, IdKey, get_conflict_key, get_id_key};
 use crate::disk_space::ReserveAccess;
 use crate::format::payload::FENCED_FINGERPRINT;
 
@@ -72,6 +70,8 @@ pub(super) struct CommitId {
     pub after_lsn: Lsn,
     /// The id's last commit as a row: its key, its LSN as the version, and its fingerprint.
     pub row: RowSlot,
+    /// The prefetched LSN and operation index of the id's conflict with `fingerprint`.
+    pub conflict: Option<(Lsn, u64)>,
 }
 
 impl CommitId {
@@ -80,17 +80,17 @@ impl CommitId {
         let key = self.row.key.get_bytes(arena).as_array();
         key.expect("the key of the row is that of the id")
     }
+
+    pub fn get_conflict_key(&self, arena: &[u8]) -> IdKey {
+        get_conflict_key(self.get_key(arena), &self.fingerprint)
+    }
 }
 
 #[derive(Debug)]
 pub(super) enum CommitBody {
     Transaction(Transaction),
     Resolve,
-    CreateTable(Box<TableDefinition>),
-    AddColumn(Span, Box<Column>),
-    SetLogMode(Span, LogMode),
-    DropTable(Span),
-    ExpireRows(Span, ExpiryBound),
+    Schema(Box<SchemaCommand>),
 }
 
 #[derive(Debug)]
@@ -100,6 +100,8 @@ pub(super) struct Transaction {
     pub operations: Range<usize>,
     pub rows: Range<usize>,
     pub reuse: Reuse,
+    /// The version of the catalog that the operations are bound to.
+    pub catalog_version: Lsn,
 }
 
 /// What a commit needs to know about the current state of a row.
@@ -126,11 +128,20 @@ pub(super) struct RowSlot {
 
 impl RowSlot {
     fn new(arena: &mut Vec<u8>, table: TableId, key: &[u8], demand: RowDemand) -> Self {
-        let hash = xxh3_64_with_seed(key, table.into()) as u32;
+        Self::with_key_span(Span::append(arena, key), table, key, demand)
+    }
+
+    /// Returns the slot of a conflict, whose arena is `key` itself.
+    pub fn for_conflict(key: &IdKey) -> Self {
+        Self::with_key_span(Span::new(0, key.len()), ID_TABLE, key, RowDemand::Value)
+    }
+
+    #[inline]
+    fn with_key_span(span: Span, table: TableId, key: &[u8], demand: RowDemand) -> Self {
         Self {
             table,
-            key: Span::append(arena, key),
-            hash,
+            key: span,
+            hash: xxh3_64_with_seed(key, table.into()) as u32,
             demand,
             prefetched: None,
             effect: None,
@@ -172,14 +183,18 @@ impl CommitBatch {
         self.commits.len()
     }
 
-    /// Returns the rows and the ids of the commits from `first_index` on.
-    pub(super) fn iter_slots_from(&self, first_index: usize) -> impl Iterator<Item = &RowSlot> {
+    /// Returns the hashes of the rows, ids and conflicts of the commits from `first_index` on.
+    pub(super) fn iter_hashes_from(&self, first_index: usize) -> impl Iterator<Item = u32> {
         self.commits[first_index..].iter().flat_map(|commit| {
             let rows = match &commit.body {
                 Ok(CommitBody::Transaction(transaction)) => &self.rows[transaction.rows.clone()],
                 _ => &[],
             };
-            rows.iter().chain(commit.id.as_ref().map(|id| &id.row))
+            let id_hashes = commit.id.iter().flat_map(|id| {
+                let conflict = RowSlot::for_conflict(&id.get_conflict_key(&self.arena));
+                [id.row.hash, conflict.hash]
+            });
+            rows.iter().map(|row| row.hash).chain(id_hashes)
         })
     }
 
@@ -246,45 +261,15 @@ impl CommitBatch {
         }
     }
 
-    /// Adds a `TABLE.CREATE`.
-    pub fn add_create_table(&mut self, definition: TableDefinition) {
-        self.push_commit(None, 0, Ok(CommitBody::CreateTable(Box::new(definition))));
-    }
-
-    /// Adds a `TABLE.ADDCOLUMN`.
-    pub fn add_column(&mut self, table: &[u8], column: Column) {
-        let body = CommitBody::AddColumn(Span::append(&mut self.arena, table), Box::new(column));
-        self.push_commit(None, 0, Ok(body));
-    }
-
-    /// Adds a `TABLE.SETLOG`.
-    pub fn add_set_log_mode(&mut self, table: &[u8], mode: LogMode) {
-        let body = CommitBody::SetLogMode(Span::append(&mut self.arena, table), mode);
-        self.push_commit(None, 0, Ok(body));
-    }
-
-    /// Makes the last command, one of the three above, fail if `id` is in the log.
-    pub fn set_guard_id(&mut self, id: &[u8]) {
-        if let Some(commit) = self.commits.pop() {
-            self.push_commit(Some(id), 0, commit.body);
-        }
-    }
-
-    /// Adds a `TABLE.DROP`.
-    pub fn add_drop_table(&mut self, id: Option<&[u8]>, table: &[u8]) {
-        let body = CommitBody::DropTable(Span::append(&mut self.arena, table));
-        self.push_commit(id, xxh3_64_with_seed(table, 1), Ok(body));
-    }
-
-    /// Adds a `TABLE.EXPIRE`.
-    pub fn add_expiry(&mut self, id: Option<&[u8]>, table: &[u8], bound: ExpiryBound) {
-        let (seed, value) = match bound {
-            ExpiryBound::Age(age) => (2, age.as_nanos()),
-            ExpiryBound::BeforeLsn(lsn) => (3, lsn.into()),
-        };
-        let fingerprint = xxh3_64_with_seed(&value.to_le_bytes(), xxh3_64_with_seed(table, seed));
-        let body = CommitBody::ExpireRows(Span::append(&mut self.arena, table), bound);
-        self.push_commit(id, fingerprint, Ok(body));
+    /// Adds a command that changes a whole table.
+    pub fn add_schema_command(&mut self, mut command: Box<SchemaCommand>) {
+        let (id, after_lsn) = (command.id.take(), command.after_lsn);
+        self.push_commit(
+            id.as_deref(),
+            command.fingerprint,
+            Ok(CommitBody::Schema(command)),
+        );
+        self.set_after_lsn(after_lsn);
     }
 
     /// Starts loading the batch into the CPU cache. The processor follows a long list by itself.
@@ -320,10 +305,10 @@ impl CommitBatch {
     /// Commits that free space or settle an outcome with little log are allowed to use the reserve.
     pub(super) fn is_allowed_on_low_disk(&self, body: &CommitBody, access: ReserveAccess) -> bool {
         match body {
-            CommitBody::DropTable(_) => true,
+            CommitBody::Schema(command) if command.action == SchemaAction::DropTable => true,
             _ if access == ReserveAccess::Drops => false,
             CommitBody::Resolve => access == ReserveAccess::All,
-            CommitBody::ExpireRows(..) => true,
+            CommitBody::Schema(command) => matches!(command.action, SchemaAction::ExpireRows(_)),
             CommitBody::Transaction(Transaction {
                 import: None,
                 operations,
@@ -349,6 +334,7 @@ impl CommitBatch {
             },
             after_lsn: Lsn::MAX,
             row: RowSlot::new(&mut self.arena, ID_TABLE, &get_id_key(id), RowDemand::Value),
+            conflict: None,
         });
         self.commits.push(Commit { id, body });
     }
@@ -396,6 +382,7 @@ impl CommitBatch {
             operations: first_operation..self.operations.len(),
             rows: first_row..self.rows.len(),
             reuse: Reuse::Never,
+            catalog_version: catalog.get_version(),
         })
     }
 

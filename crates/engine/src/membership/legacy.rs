@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use super::{Membership, NodeId, Peer, ProcessId, Voter, VoterSet};
 
 /// The fields of format version 1. Versions 2 and 3 append the process of each voter.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(crate) struct LegacyMembership {
     primary_id: NodeId,
     sync_follower_count: usize,

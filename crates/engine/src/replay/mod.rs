@@ -10,14 +10,13 @@
 mod chain;
 mod commit_times;
 mod imports;
-mod recent_commits;
 mod state;
+mod stored_state;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use waybill_store::{KeyPrefix, Publication, RowWrite, StoreWriter, TableOptions};
 use waybill_vfs::StorageError;
 use waybill_wal::{Frame, FrameBatch, LogPosition, Lsn};
@@ -34,7 +33,6 @@ use chain::{Chain, LargeCommit};
 pub use commit_times::CommitTimes;
 use imports::Chunk;
 pub use imports::{ImportStager, MAX_STAGING_BACKLOG_BYTES};
-pub use recent_commits::RecentCommits;
 pub use state::{CheckpointMetadata, CommitIdExpiry, Epoch, ReplayState};
 
 /// Only sizes a buffer.
@@ -100,7 +98,6 @@ pub struct Replayer {
     /// The replayed frames of each open import. `stager` has their rows.
     imports: BTreeMap<Lsn, Chain>,
     stager: Arc<ImportStager>,
-    recent_commits: Arc<Mutex<RecentCommits>>,
     large_commit: Option<LargeCommit>,
     bytes_since_checkpoint: u64,
     /// Names the log in errors.
@@ -123,7 +120,6 @@ impl Replayer {
             position: metadata.replay_after,
             checkpoint_imports: metadata.open_imports,
             imports: BTreeMap::new(),
-            recent_commits: Arc::default(),
             large_commit: None,
             bytes_since_checkpoint: 0,
             log_directory,
@@ -136,10 +132,6 @@ impl Replayer {
 
     pub fn get_import_stager(&self) -> &Arc<ImportStager> {
         &self.stager
-    }
-
-    pub fn get_recent_commits(&self) -> &Arc<Mutex<RecentCommits>> {
-        &self.recent_commits
     }
 
     /// Applies frames of `batches` invisibly, until they have taken `budget_bytes` of memory. After an
@@ -389,13 +381,14 @@ impl Replayer {
             self.apply_record(Record::decode(&mut decoder)?, lsn, lsn, pending)?;
         }
         if let Some((id, fingerprint)) = header.id {
-            self.id_writer.add_id(id, *fingerprint, lsn);
+            match header.conflict_index {
+                None => self.id_writer.add_id(id, *fingerprint, lsn),
+                Some(index) => self.id_writer.add_conflict(id, fingerprint, index, lsn),
+            }
         }
         self.state.commit_ids.record_commit(header.uptime_ms, lsn);
         let oldest_import = self.imports.keys().next().copied();
         (self.state.commit_times).record_commit(header.uptime_ms, oldest_import.unwrap_or(lsn + 1));
-        let first_lsn = header.get_first_lsn(lsn);
-        (self.recent_commits.lock()).record_commit(first_lsn, lsn, header.unix_time_us);
         self.state.commit_lsn = lsn;
         Ok(())
     }
@@ -459,8 +452,7 @@ impl Replayer {
     fn apply_schema_change(&mut self, change: &SchemaChange, lsn: Lsn) -> Result<(), FormatError> {
         Arc::make_mut(&mut self.state.catalog).apply_change(change, lsn)?;
         match change {
-            SchemaChange::CreateTable(id, definition)
-            | SchemaChange::CreateVersion1Table(id, definition) => {
+            SchemaChange::CreateTable(id, definition, _) => {
                 let key_prefix = definition
                     .key_prefix_length
                     .map_or(KeyPrefix::Delimiter, KeyPrefix::Fixed);
@@ -472,7 +464,9 @@ impl Replayer {
                     },
                 );
             }
-            SchemaChange::AddColumn(..) | SchemaChange::SetLogMode(..) => {}
+            SchemaChange::AddColumn(..)
+            | SchemaChange::SetLogMode(..)
+            | SchemaChange::RaiseVersion(_) => {}
             SchemaChange::ExpireRows(id, expiry_lsn) => {
                 self.writer.expire_rows(*id, *expiry_lsn, lsn)
             }
