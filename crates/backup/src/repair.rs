@@ -136,7 +136,6 @@ pub async fn repair_node(
         )
         .and_then(|mut scanner| scanner.verify_through(pin.position))
         .context("the log and the checkpoint are intact, but one of them is not this node's")?;
-        node.verify_repaired_end()?;
         return Ok(RepairReport::Intact);
     }
     if let Some(pin) = &own_checkpoint {
@@ -170,7 +169,6 @@ pub async fn repair_node(
         Ok(last) if has_witness => last.lsn,
         Ok(last) => {
             unverified_lsn = Some(repair.find_unverified_end(last)?);
-            node.record_repaired_end(last)?;
             last.lsn
         }
         Err(error) => {

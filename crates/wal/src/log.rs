@@ -40,7 +40,6 @@ pub struct Log {
     pub(crate) truncated_segments: Mutex<VecDeque<Arc<Segment>>>,
     spares: SparePool,
     written_bytes: AtomicU64,
-    legacy_end: Option<LogPosition>,
 }
 
 #[derive(Debug)]
@@ -115,11 +114,7 @@ impl Log {
         spares: SparePool,
     ) -> Self {
         let last_segment = segments.last().expect("a log has a segment");
-        let legacy_end = (segments.iter().rposition(|segment| segment.is_legacy)).map(|index| {
-            (segments.get(index + 1)).map_or(end.position, |next| next.header.previous)
-        });
         Self {
-            legacy_end,
             file_system: file_system.clone(),
             directory: directory.to_owned(),
             database_id: last_segment.header.database_id,
@@ -249,11 +244,6 @@ impl Log {
     /// Returns the bytes of frames and padding written since the log was opened.
     pub fn get_written_bytes(&self) -> u64 {
         self.written_bytes.load(Ordering::Relaxed)
-    }
-
-    /// Returns the end of the segments of format version 1 or 2, if the log had any when it was opened.
-    pub fn get_legacy_end(&self) -> Option<LogPosition> {
-        self.legacy_end
     }
 
     /// Returns the position of `lsn` if it is the start or a retained durable frame. May read the

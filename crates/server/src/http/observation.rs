@@ -71,8 +71,7 @@ impl<'a> Observation<'a> {
         }
         // The lag of a primary is the age of its voters' confirmation, which only a synchronous one needs.
         let membership = self.status.membership.as_ref();
-        let is_asynchronous =
-            membership.is_none_or(|membership| membership.sync_follower_count == 0);
+        let is_asynchronous = membership.is_none_or(|membership| !membership.is_synchronous());
         if self.status.role == Role::Primary && is_asynchronous {
             return Ok(());
         }
