@@ -49,6 +49,7 @@ pub struct Client {
     router: Arc<Router>,
     unsettled_ids: Arc<UnsettledIds>,
     session: Arc<Mutex<SessionLsns>>,
+    reads_latest: bool,
 }
 
 impl Client {
@@ -80,6 +81,7 @@ impl Client {
             router: Arc::new(Router::connect(&addresses, options).await?),
             unsettled_ids: Arc::default(),
             session: Arc::default(),
+            reads_latest: false,
         })
     }
 
@@ -88,7 +90,18 @@ impl Client {
     pub fn start_session(&self) -> Self {
         Self {
             session: Arc::default(),
+            reads_latest: false,
             ..self.clone()
+        }
+    }
+
+    /// As [`Self::start_session`], but each read and snapshot reflects every commit that any client
+    /// had acknowledged before it began. That costs a round trip from its node to the primary and a
+    /// majority of the voters, and fails without them.
+    pub fn start_latest_session(&self) -> Self {
+        Self {
+            reads_latest: true,
+            ..self.start_session()
         }
     }
 
@@ -192,6 +205,9 @@ impl Client {
         arguments: &Command,
         policy: ReadPolicy,
     ) -> Result<(Value, NodeIndex)> {
+        if self.reads_latest {
+            command.add("LATEST");
+        }
         if min_lsn > 0 {
             command.add("MINLSN").add_integer(min_lsn);
         }

@@ -12,7 +12,9 @@ const DEFAULT_MIN_LSN_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct ReadOptions {
     /// The LSN to wait for, or 0.
     pub min_lsn: u64,
-    /// How long to wait for `min_lsn`.
+    /// Whether the read must reflect every commit that was acknowledged before it was sent.
+    pub is_latest: bool,
+    /// How long to wait for `min_lsn` and for `is_latest`.
     pub timeout: Duration,
     /// The largest acceptable lag of the node.
     pub max_lag: Option<Duration>,
@@ -107,6 +109,7 @@ impl<'a> Arguments<'a> {
     pub(crate) fn take_read_options(&mut self) -> Result<ReadOptions, Error> {
         let mut options = ReadOptions {
             min_lsn: 0,
+            is_latest: false,
             timeout: DEFAULT_MIN_LSN_TIMEOUT,
             max_lag: None,
             snapshot_id: None,
@@ -114,12 +117,18 @@ impl<'a> Arguments<'a> {
         loop {
             if self.take_if_keyword("MINLSN") {
                 options.min_lsn = self.take_number("MINLSN")?;
+            } else if self.take_if_keyword("LATEST") {
+                options.is_latest = true;
             } else if self.take_if_keyword("TIMEOUT") {
                 options.timeout = Duration::from_millis(self.take_number::<u32>("TIMEOUT")?.into());
             } else if self.take_if_keyword("MAXLAG") {
                 options.max_lag = Some(Duration::from_millis(self.take_number("MAXLAG")?));
             } else if self.take_if_keyword("SNAPSHOT") {
                 options.snapshot_id = Some(self.take_number("snapshot_id")?);
+            } else if options.is_latest && options.snapshot_id.is_some() {
+                return Err(Error::invalid(
+                    "LATEST cannot be combined with SNAPSHOT; pass it to SNAPSHOT.OPEN",
+                ));
             } else {
                 return Ok(options);
             }
@@ -142,7 +151,7 @@ impl<'a> Arguments<'a> {
                     .then(|| self.take_number("UNLESS"))
                     .transpose()?,
             }),
-            b"MINLSN" | b"TIMEOUT" | b"MAXLAG" | b"SNAPSHOT" => {
+            b"LATEST" | b"MINLSN" | b"TIMEOUT" | b"MAXLAG" | b"SNAPSHOT" => {
                 Err(keyword.reject("the options of READ before its first query"))
             }
             b"REV" => Err(keyword.reject("LIMIT as the last option of a SCAN")),

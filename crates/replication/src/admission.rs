@@ -23,7 +23,8 @@ const MAX_ANCESTOR_COUNT: usize = 32;
 /// Bounds what a peer can add to the node file and to `INFO`.
 const MAX_ADDRESS_BYTES: usize = 512;
 /// Keeps a membership within one frame.
-const MAX_ZONE_BYTES: usize = 64;
+/// The longest name of a zone.
+pub const MAX_ZONE_BYTES: usize = 64;
 
 /// The log that an accepted follower is served from, and the role in which the node accepted it.
 pub(crate) struct Source {

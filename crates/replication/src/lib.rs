@@ -25,6 +25,7 @@ mod node_file;
 mod node_state;
 mod options;
 pub mod protocol;
+mod read_barrier;
 mod receiver;
 mod revocable_file_system;
 mod seed;
@@ -37,6 +38,7 @@ mod upstream_selector;
 mod wait;
 mod wait_log;
 
+pub use admission::MAX_ZONE_BYTES;
 pub use copy::{CopyError, CopyEvent, CopyStream, OfferedCheckpoint};
 pub use directory::{
     has_unfinished_switch, initialize_node, initialize_node_with_ids, read_database_id,

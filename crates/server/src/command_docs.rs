@@ -48,11 +48,11 @@ const COMMANDS: &[(&str, &str)] = &[
     ("import.abort", "import_id: discards an import"),
     (
         "read",
-        "[MINLSN lsn [TIMEOUT ms]] [MAXLAG ms] [SNAPSHOT id] query ...: reads at one LSN",
+        "[LATEST] [MINLSN lsn] [TIMEOUT ms] [MAXLAG ms] [SNAPSHOT id] query ...: reads at one LSN",
     ),
     (
         "snapshot.open",
-        "[MINLSN lsn]: pins the current state for later reads",
+        "[LATEST] [MINLSN lsn]: pins the current state for later reads",
     ),
     ("snapshot.close", "snapshot_id: releases a snapshot"),
     (

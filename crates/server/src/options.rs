@@ -8,7 +8,7 @@ use std::time::Duration;
 use waybill_engine::DatabaseOptions;
 use waybill_net::{Connector, parse_address};
 use waybill_protocol::parse_duration;
-use waybill_replication::{NodeOptions, ReplicationTimings};
+use waybill_replication::{MAX_ZONE_BYTES, NodeOptions, ReplicationTimings};
 
 use crate::resources::{MIN_MEMORY_LIMIT_BYTES, ResourceLimits};
 use crate::{HttpOptions, SecurityOptions};
@@ -42,6 +42,10 @@ pub struct ServeOptions {
     /// primary [default: the logged value, which starts at 0 and becomes 1 with the third node]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(..=15))]
     pub sync_followers: Option<u8>,
+    /// Failure domain of this node, such as a rack or an availability zone. The voters are spread
+    /// over zones [default: a zone of its own]
+    #[arg(long, value_name = "NAME", value_parser = parse_zone)]
+    pub zone: Option<String>,
     /// Keep this follower from becoming a voter
     #[arg(long, requires = "follow")]
     pub no_vote: bool,
@@ -130,7 +134,7 @@ impl ServeOptions {
                 .unwrap_or_else(|| bound_address.to_string()),
             follow: self.follow.clone(),
             sync_follower_count: self.sync_followers.map(usize::from),
-            zone: None,
+            zone: self.zone.clone(),
             declines_vote: self.no_vote,
             allow_stale_reads: self.allow_stale_reads,
             trust_copied_directory: self.trust_copied_directory,
@@ -212,6 +216,16 @@ fn parse_election_timeout(text: &str) -> Result<Duration, String> {
     match (MIN_ELECTION_TIMEOUT..=Duration::from_secs(3600)).contains(&timeout) {
         true => Ok(timeout),
         false => Err(format!("expected {MIN_ELECTION_TIMEOUT:?} to 1h")),
+    }
+}
+
+fn parse_zone(text: &str) -> Result<String, String> {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    match (1..=MAX_ZONE_BYTES).contains(&text.len()) && text.bytes().all(is_allowed) {
+        true => Ok(text.to_owned()),
+        false => Err(format!(
+            "expected 1 to {MAX_ZONE_BYTES} ASCII letters, digits, '-', '_' or '.'"
+        )),
     }
 }
 

@@ -57,6 +57,9 @@ pub struct Transport {
     reply_reservation: Reservation,
     /// Lets the current request exceed the memory budget.
     pub overdraft_permit: Option<OwnedSemaphorePermit>,
+    /// An LSN for `READ LATEST` that was requested after the last input had arrived, and so serves
+    /// all buffered requests.
+    pub latest_lsn: Option<u64>,
     /// Whether replies may remain in the buffer of a TLS stream.
     needs_flush: bool,
     is_socket_full: bool,
@@ -86,6 +89,7 @@ impl Transport {
             input_reservation: Reservation::new(context.budget.clone()),
             reply_reservation: Reservation::new(context.budget.clone()),
             overdraft_permit: None,
+            latest_lsn: None,
             needs_flush: false,
             is_socket_full: false,
             is_authenticated: false,
@@ -134,6 +138,7 @@ impl Transport {
 
     /// Appends received bytes to `input`. Returns `false` at the end of the stream.
     pub async fn receive(&mut self, input: &mut InputBuffer) -> io::Result<bool> {
+        self.latest_lsn = None;
         let capacity = self.plan_input_capacity(input);
         if capacity > input.get_capacity() && is_large_input(capacity) {
             Box::pin(self.reserve_large_input(capacity)).await?;
@@ -206,6 +211,7 @@ impl Transport {
     /// As [`Self::receive`], but also returns `true` once the congestion ends. It stops receiving
     /// when the budget holds no more input.
     pub async fn receive_while_congested(&mut self, input: &mut InputBuffer) -> io::Result<bool> {
+        self.latest_lsn = None;
         poll_fn(|context| {
             self.send_replies(context)?;
             if !self.is_congested() {

@@ -9,46 +9,88 @@ use waybill_client::Info;
 pub struct Durability<'a> {
     sync_follower_count: usize,
     has_sync_opt_out: bool,
-    primary_address: &'a str,
-    /// The addresses of the voters besides the primary.
-    follower_addresses: Vec<&'a str>,
+    primary: Location<'a>,
+    /// The voters besides the primary.
+    followers: Vec<Location<'a>>,
+}
+
+/// Where a voter runs.
+#[derive(Clone, Copy)]
+struct Location<'a> {
+    address: &'a str,
+    zone: Option<&'a str>,
 }
 
 impl<'a> Durability<'a> {
     /// Returns `None` if the node with `info` knows no membership.
     pub fn parse(info: &'a Info) -> Option<Self> {
-        let mut addresses: Vec<&str> = (info.list_peers("voter").map(|voter| voter.0)).collect();
+        let parse_location = |(index, (address, _))| {
+            let zone = (info.get(&format!("voter{index}"))).and_then(|fields| {
+                fields
+                    .split(',')
+                    .find_map(|field| field.strip_prefix("zone="))
+            });
+            Location { address, zone }
+        };
+        let mut voters: Vec<_> =
+            (info.list_peers("voter").enumerate().map(parse_location)).collect();
         let primary_address = info.get("primary_address")?;
-        let index = (addresses.iter()).position(|&address| address == primary_address)?;
-        addresses.remove(index);
+        let index = (voters.iter()).position(|voter| voter.address == primary_address)?;
         Some(Self {
             sync_follower_count: info.get_u64("sync_followers")? as usize,
             has_sync_opt_out: info.get_u64("sync_opt_out") == Some(1),
-            primary_address,
-            follower_addresses: addresses,
+            primary: voters.remove(index),
+            followers: voters,
         })
     }
 
-    /// Returns the lowest number of hosts on which the primary and any k voting followers run.
-    fn count_machines(&self) -> usize {
+    /// Returns the lowest number of failure domains in which the primary and any k voting
+    /// followers run.
+    fn count_domains(&self, get_domain: impl Fn(&Location<'a>) -> &'a str) -> usize {
         let mut follower_counts: BTreeMap<&str, usize> = BTreeMap::new();
-        for address in &self.follower_addresses {
-            *follower_counts.entry(get_host(address)).or_default() += 1;
+        for follower in &self.followers {
+            *follower_counts.entry(get_domain(follower)).or_default() += 1;
         }
-        let mut copy_count = (follower_counts.remove(get_host(self.primary_address))).unwrap_or(0);
+        let mut copy_count = (follower_counts.remove(get_domain(&self.primary))).unwrap_or(0);
         let mut follower_counts: Vec<usize> = follower_counts.into_values().collect();
         follower_counts.sort_unstable();
-        let mut machine_count = 1;
+        let mut domain_count = 1;
         while copy_count < self.sync_follower_count {
             copy_count += follower_counts.pop().unwrap_or(1);
-            machine_count += 1;
+            domain_count += 1;
         }
-        machine_count
+        domain_count
+    }
+
+    fn count_machines(&self) -> usize {
+        self.count_domains(|voter| get_host(voter.address))
+    }
+
+    /// Returns what the loss of a zone does, if any voter has a `--zone`.
+    fn describe_zones(&self) -> Option<String> {
+        let voters = || self.followers.iter().chain([&self.primary]);
+        let count_voters = |zone| voters().filter(|voter| voter.zone == Some(zone)).count();
+        let zone =
+            (voters().filter_map(|voter| voter.zone)).max_by_key(|zone| count_voters(zone))?;
+        let (zone_size, voter_count) = (count_voters(zone), voters().count());
+        let remaining_count = voter_count - zone_size;
+        let zone_count = self.count_domains(|voter| voter.zone.unwrap_or(voter.address));
+        let consequence = if zone_count == 1 {
+            "so losing one zone can lose commits"
+        } else if 2 * remaining_count > voter_count && remaining_count > self.sync_follower_count {
+            return Some(format!(
+                " It is in {zone_count} zones, and the cluster survives the loss of any one."
+            ));
+        } else {
+            "so losing it stops commits"
+        };
+        Some(format!(
+            " Zone {zone} has {zone_size} of the {voter_count} voters, {consequence}; add a follower in another zone."
+        ))
     }
 
     pub fn describe(&self) -> String {
-        let (required_count, follower_count) =
-            (self.sync_follower_count, self.follower_addresses.len());
+        let (required_count, follower_count) = (self.sync_follower_count, self.followers.len());
         if required_count == 0 {
             let remedy = match self.has_sync_opt_out {
                 true => "`waybill member sync-followers 1` makes it 2",
@@ -71,7 +113,8 @@ impl<'a> Durability<'a> {
         };
         format!(
             "A commit is on {location} when it is acknowledged: the primary and {required_count} \
-             of {follower_count} voting followers. {failover}."
+             of {follower_count} voting followers. {failover}.{}",
+            self.describe_zones().unwrap_or_default()
         )
     }
 }
@@ -89,6 +132,23 @@ fn get_host(address: &str) -> &str {
 mod tests {
     use super::*;
 
+    /// `voters` are `ADDRESS` or `ADDRESS@ZONE`, the primary first.
+    fn create_durability(sync_follower_count: usize, voters: &str) -> Durability<'_> {
+        let mut voters = voters.split(' ').map(|voter| {
+            let (address, zone) = voter.split_once('@').unzip();
+            Location {
+                address: address.unwrap_or(voter),
+                zone,
+            }
+        });
+        Durability {
+            sync_follower_count,
+            has_sync_opt_out: false,
+            primary: voters.next().unwrap(),
+            followers: voters.collect(),
+        }
+    }
+
     #[test]
     fn voters_that_share_a_host_count_as_one_machine() {
         for (sync_follower_count, addresses, expected_count) in [
@@ -101,14 +161,39 @@ mod tests {
             (2, "a:1 a:2 b:1 c:1 d:1", 2),
             (2, "a:1", 3),
         ] {
-            let addresses: Vec<&str> = addresses.split(' ').collect();
-            let durability = Durability {
-                sync_follower_count,
-                has_sync_opt_out: false,
-                primary_address: addresses[0],
-                follower_addresses: addresses[1..].to_vec(),
-            };
+            let durability = create_durability(sync_follower_count, addresses);
             assert_eq!(durability.count_machines(), expected_count, "{addresses:?}");
+        }
+    }
+
+    #[test]
+    fn zones_are_described_by_what_the_loss_of_one_does() {
+        for (sync_follower_count, voters, expected) in [
+            (1, "a:1 b:1 c:1", "replaced automatically."),
+            (
+                1,
+                "a:1@x b:1@y c:1",
+                "in 2 zones, and the cluster survives the loss of any one.",
+            ),
+            (
+                2,
+                "a:1@x b:1@x c:1@y d:1@y e:1@z",
+                "in 2 zones, and the cluster survives",
+            ),
+            (
+                1,
+                "a:1@x b:1@x c:1@y",
+                "Zone x has 2 of the 3 voters, so losing one zone can lose",
+            ),
+            (
+                1,
+                "a:1@x b:1@y c:1@y",
+                "Zone y has 2 of the 3 voters, so losing it stops commits",
+            ),
+        ] {
+            let text = create_durability(sync_follower_count, voters).describe();
+            assert!(text.contains(expected), "{text}");
+            assert_eq!(text.contains("one"), voters.contains('@'), "{text}");
         }
     }
 }

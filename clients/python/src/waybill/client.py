@@ -81,9 +81,20 @@ class Client:
 
     def start_session(self) -> Client:
         """Returns a client with the same connections whose reads do not wait for this one's."""
+        return self._copy_with_new_session(reads_latest=False)
+
+    def start_latest_session(self) -> Client:
+        """As `start_session`, but reads and snapshots reflect the earlier commits of all clients.
+
+        Each costs a round trip from its node to the primary and a majority of the voters, and
+        fails without them.
+        """
+        return self._copy_with_new_session(reads_latest=True)
+
+    def _copy_with_new_session(self, reads_latest: bool) -> Client:
         session = self._session
         client = copy.copy(self)
-        client._session = Session(session.router, session.committer, session.schemas)
+        client._session = Session(session.router, session.committer, session.schemas, reads_latest)
         return client
 
     @property

@@ -34,7 +34,9 @@ _PRIMARY_POLICY = ReadPolicy(prefers_primary=True)
 class Session:
     """Tracks the highest LSN seen, which every later read must reflect."""
 
-    def __init__(self, router: Router, committer: Committer, schemas: SchemaCache) -> None:
+    def __init__(
+        self, router: Router, committer: Committer, schemas: SchemaCache, reads_latest: bool = False
+    ) -> None:
         self.router = router
         self.committer = committer
         self.schemas = schemas
@@ -44,9 +46,9 @@ class Session:
         self._last_commit_time = -math.inf
         self._lock = ProcessLocal(threading.Lock)
         max_lag = router.monitor.options.max_lag
-        self._lag_arguments = []
+        self._lag_arguments = [b"LATEST"] if reads_latest else []
         if max_lag is not None:
-            self._lag_arguments = [b"MAXLAG", b"%d" % min(max_lag * 1000, MAX_LAG_MS)]
+            self._lag_arguments += [b"MAXLAG", b"%d" % min(max_lag * 1000, MAX_LAG_MS)]
 
     def observe_lsn(self, lsn: int) -> int:
         with self._lock.get_value():

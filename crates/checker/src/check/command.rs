@@ -49,6 +49,7 @@ pub enum Command<'a> {
     Read {
         min_lsn: u64,
         max_lag_ms: Option<u64>,
+        is_latest: bool,
         snapshot_id: Option<&'a [u8]>,
         queries: Arguments<'a>,
     },
@@ -158,12 +159,18 @@ impl<'a> Command<'a> {
                 import_id: rest.take_bytes()?,
             },
             b"READ" => {
+                // The load sends `LATEST` only with its `TIMEOUT`.
+                let is_latest = rest.take_option(b"LATEST").is_some();
+                if is_latest {
+                    rest.take_bytes()?;
+                }
                 let min_lsn = rest.take_min_lsn()?;
                 let max_lag_ms = rest.take_option(b"MAXLAG").map(parse_number).transpose()?;
                 let snapshot_id = rest.take_option(b"SNAPSHOT");
                 Self::Read {
                     min_lsn,
                     max_lag_ms,
+                    is_latest,
                     snapshot_id,
                     queries: rest,
                 }

@@ -50,6 +50,8 @@ pub enum Promise {
     MinLsn,
     /// A read includes every commit that was acknowledged `MAXLAG` before the read was sent.
     MaxLag,
+    /// A `READ LATEST` includes every commit that was acknowledged before it was sent.
+    Latest,
     /// All reads of a snapshot report its LSN.
     Snapshot,
     /// The conditions of every commit hold in the state before its LSN.

@@ -155,6 +155,18 @@ impl<'a> Timeline<'a> {
         (self.acknowledged_floor).get_before(exchange.sent_ns.checked_sub(max_lag_ns)?)
     }
 
+    /// Returns the lowest LSN that the `LATEST` of a read allows.
+    fn get_latest_floor(&self, exchange: &Exchange, command: &Command) -> Bound<'a> {
+        let is_latest = matches!(
+            command,
+            Command::Read {
+                is_latest: true,
+                ..
+            }
+        );
+        (self.acknowledged_floor.get_before(exchange.sent_ns)).filter(|_| is_latest)
+    }
+
     /// Returns the LSNs of the states against which the primary can have executed a write.
     pub fn get_write_window(&self, exchange: &Exchange) -> RangeInclusive<u64> {
         let (previous, next) = self.get_neighbors(exchange);
@@ -227,6 +239,7 @@ impl<'a> Timeline<'a> {
             let bounds = [
                 (Promise::MinLsn, Some((min_lsn, exchange))),
                 (Promise::MaxLag, self.get_lag_floor(exchange, command)),
+                (Promise::Latest, self.get_latest_floor(exchange, command)),
                 (Promise::MonotonicReads, self.get_node_floor(exchange)),
                 (Promise::ConnectionOrder, self.get_neighbors(exchange).0),
             ];

@@ -213,6 +213,16 @@ fn detects_read_that_is_older_than_its_max_lag() {
 }
 
 #[test]
+fn detects_latest_read_that_lacks_an_acknowledged_commit() {
+    assert_detects(
+        "COMMIT a DELETE t x -> 2
+         & 1.0 READ LATEST TIMEOUT 20 GET t x -> [1 [nil]]
+         2.0 READ GET t y -> [1 [nil]]",
+        &[("READ GET t y", "READ LATEST TIMEOUT 20 GET t y", Latest)],
+    );
+}
+
+#[test]
 fn max_lag_counts_from_acknowledgement_and_not_from_first_read() {
     assert_detects(
         "COMMIT a DELETE t x -> ?

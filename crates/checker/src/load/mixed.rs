@@ -213,6 +213,7 @@ fn read_with_random_options(
                 .add_number(client.recorder.get_highest_lsn())
                 .add_words("TIMEOUT 20"),
             (2, _) => request.add_words("MAXLAG 100"),
+            (6..8, _) => request.add_words("LATEST TIMEOUT 20"),
             (3..6, Some(id)) => request.add_bytes("SNAPSHOT").add_bytes(id),
             _ => &mut request,
         };

@@ -279,6 +279,17 @@ impl QuorumTracker {
         is_awaited.unwrap_or(false)
     }
 
+    /// Returns whether a quorum can include `node_id`.
+    pub fn has_vote(&self, node_id: NodeId) -> bool {
+        (self.with_progress(|progress| progress.logged.membership.has_vote(node_id))) == Some(true)
+    }
+
+    /// Returns whether the primary is a quorum by itself.
+    pub fn is_sole_voter(&self) -> bool {
+        self.with_progress(|progress| is_quorum(&progress.logged.membership, &[self.primary]))
+            == Some(true)
+    }
+
     /// Ignores all later reports.
     pub fn close(&self) {
         *self.progress.lock() = None;

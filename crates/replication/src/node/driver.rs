@@ -223,10 +223,12 @@ impl Driver {
         }
         let mut sender = Sender::new(self.state.clone(), self.get_time());
         let mut durable_lsn: Option<watch::Receiver<_>> = None;
+        let mut rounds = self.state.read_barrier.subscribe();
         loop {
             if let Some(durable_lsn) = &mut durable_lsn {
                 durable_lsn.mark_unchanged();
             }
+            rounds.mark_unchanged();
             let mut step = sender.poll(self.get_time(), IoMode::CacheOnly);
             if step == SenderStep::AccessDisk {
                 step = block_in_place(|| sender.poll(self.get_time(), IoMode::Blocking));
@@ -258,6 +260,7 @@ impl Driver {
                     }
                 }
                 Ok(()) = frames => {}
+                Ok(()) = rounds.changed() => {}
                 () = self.sleep_until(deadline) => {}
             }
         }

@@ -129,6 +129,21 @@ impl Node {
         wait.await
     }
 
+    /// Returns an LSN that covers every commit that any node has acknowledged before this call. That
+    /// takes a round trip to the primary and its quorum, and waits for as long as there is none.
+    pub async fn fetch_latest_lsn(&self) -> Lsn {
+        let (state, requested_at) = (&self.driver.state, self.driver.get_time());
+        let mut rounds = state.read_barrier.subscribe();
+        loop {
+            if let Some(lsn) = state.poll_latest_lsn(requested_at) {
+                return lsn;
+            }
+            // No round ends if this node becomes the only voter.
+            let interval = state.options.timings.heartbeat_interval;
+            let _ = tokio::time::timeout(interval, rounds.changed()).await;
+        }
+    }
+
     /// Promotes this node, or changes the membership.
     pub async fn execute_command(&self, command: AdminCommand) -> AdminResult {
         let reason = "the node stopped or changed its role before the command finished";

@@ -30,6 +30,7 @@ use crate::directory::{self, DirectoryLock, OpenedDirectory};
 use crate::failover::{AddressBook, Event};
 use crate::node_file::{Contents, MAX_RESERVE_USE_COUNT, NodeRecord, shrink_reserve_file};
 use crate::protocol::MemberList;
+use crate::read_barrier::ReadBarrier;
 use crate::revocable_file_system::RevocableFileSystem;
 use crate::{NodeError, NodeId, NodeOptions, Peer, ProcessId, Role, Unavailable, WaitStatus};
 pub(crate) use shared::Phase;
@@ -70,6 +71,7 @@ pub struct NodeState {
     pub(crate) random: Mutex<StdRng>,
     pub(crate) events: Mutex<VecDeque<Event>>,
     pub(crate) event_signal: Notify,
+    pub(crate) read_barrier: ReadBarrier,
     resources: Mutex<Option<DatabaseResources>>,
     directory_lock: Mutex<Option<DirectoryLock>>,
 }
@@ -126,6 +128,7 @@ impl NodeState {
             access: ArcSwap::from_pointee(shared.derive_access(&options)),
             events: Mutex::default(),
             event_signal: Notify::new(),
+            read_barrier: ReadBarrier::default(),
             file_system,
             options,
             process_id: ProcessId(random.random()),

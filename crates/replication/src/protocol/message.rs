@@ -108,6 +108,12 @@ pub enum Message {
     /// A mark of an asynchronous primary that no quorum has confirmed. It ends the catch-up of a
     /// cascaded follower, but bounds no lag.
     UnconfirmedMark(Mark),
+    /// Asks the upstream for a `LatestLsn`, with the follower's clock.
+    LatestLsnRequest(Timestamp),
+    /// The `time` of a `LatestLsnRequest`, and an LSN that covers each commit acknowledged before it.
+    LatestLsn(Mark),
+    /// Asks the follower to answer the last heartbeat at once.
+    ReportRequest,
 }
 
 /// Introduces a follower.

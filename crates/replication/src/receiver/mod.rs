@@ -76,6 +76,8 @@ pub(crate) struct Receiver {
     /// A quorum LSN of the upstream, and when it arrived.
     catch_up_target: Option<(Lsn, Duration)>,
     caught_up_at: Option<Duration>,
+    /// Whether a `LatestLsnRequest` has no answer yet.
+    awaits_latest_lsn: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -122,6 +124,7 @@ impl Receiver {
             next_report_at: now,
             catch_up_target: None,
             caught_up_at: None,
+            awaits_latest_lsn: false,
         }
     }
 
@@ -199,6 +202,13 @@ impl Receiver {
             self.check_disk_level(now, database.get_disk_level())?;
         }
         self.send_report_if_due(now, database.as_deref());
+        if self.stage == Stage::Streaming
+            && !(self.is_fetch || self.awaits_latest_lsn)
+            && self.node.read_barrier.get_pending_time().is_some()
+        {
+            (self.channel.output).push_message(&Message::LatestLsnRequest(now.into()));
+            self.awaits_latest_lsn = true;
+        }
         Ok(self.next_report_at)
     }
 
@@ -282,6 +292,15 @@ impl Receiver {
             }
             (CopyingFiles | Streaming, Message::UnconfirmedMark(mark)) => {
                 self.node.get_shared().record_unconfirmed_mark(mark);
+                Ok(())
+            }
+            (Streaming, Message::LatestLsn(mark)) if self.awaits_latest_lsn => {
+                self.awaits_latest_lsn = false;
+                self.node.read_barrier.finish_round(mark);
+                Ok(())
+            }
+            (CopyingFiles | Streaming, Message::ReportRequest) => {
+                self.next_report_at = now;
                 Ok(())
             }
             _ => Err(Interruption::Connection(

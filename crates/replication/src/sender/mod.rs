@@ -1,6 +1,7 @@
 //! Serves one connection from a peer: the handshake of a follower, then frames, heartbeats and a
 //! seed; or one request.
 
+mod barrier;
 mod compression;
 mod stream;
 
@@ -280,6 +281,9 @@ impl Sender {
             (Stage::Streaming(stream), Message::Descendants(peers)) => {
                 peers.iter().try_for_each(check_address).or_else(fail)?;
                 stream.status.descendants = peers;
+            }
+            (Stage::Streaming(stream), Message::LatestLsnRequest(time)) => {
+                stream.barrier.record_request(time, now);
             }
             (Stage::Streaming(stream), Message::SeedVerified) => stream.seed = None,
             (Stage::Streaming(stream), Message::Close(reason)) => {

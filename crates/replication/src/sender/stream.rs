@@ -12,6 +12,7 @@ use waybill_engine::Voter;
 use waybill_store::IoMode;
 use waybill_wal::{CursorError, FrameBatch, LogCursor, Lsn};
 
+use super::barrier::StreamBarrier;
 use super::compression::FrameCompressor;
 use super::{Failure, SenderStep, fail};
 use crate::admission::Source;
@@ -28,6 +29,7 @@ pub(super) struct Stream {
     pub source: Source,
     pub seed: Option<SeedSource>,
     pub status: FollowerStatus,
+    pub barrier: StreamBarrier,
     /// The follower, as it would be a voter.
     voter: Voter,
     cursor: LogCursor,
@@ -73,6 +75,7 @@ impl Stream {
             frames_sent_at: now,
             seed,
             status,
+            barrier: StreamBarrier::default(),
             cursor,
             compressor: FrameCompressor::default(),
             clock_offset,
@@ -111,6 +114,8 @@ impl Stream {
                 }
             }
         }
+        self.barrier.record_answer(report.heartbeat_time);
+        node.confirm_read_barrier(now);
         if report.needs_frames {
             self.next_send_at = now;
         }
@@ -211,13 +216,18 @@ impl Stream {
         if has_chunks && io_mode == IoMode::CacheOnly {
             return Ok(SenderStep::AccessDisk);
         }
+        let (tracker, node_id) = (self.source.tracker.clone(), self.voter.peer.node_id);
+        let has_vote = || (tracker.as_ref()).is_some_and(|tracker| tracker.has_vote(node_id));
+        self.barrier.queue_messages(node, now, has_vote);
+        if !self.barrier.messages.is_empty() {
+            (self.next_send_at, self.next_heartbeat_at) = (now, now);
+        }
         if now < self.next_send_at && !has_chunks {
             return Ok(SenderStep::Wait {
                 deadline: self.next_send_at,
                 wakes_on_frames: false,
             });
         }
-        let (tracker, node_id) = (self.source.tracker.clone(), self.voter.peer.node_id);
         let may_receive = || {
             tracker
                 .as_ref()
@@ -279,6 +289,7 @@ impl Stream {
                 awaits_follower,
                 mark,
             }));
+            (self.barrier.messages.drain(..)).for_each(|message| output.push_message(&message));
             self.sent_quorum_lsn = quorum_lsn;
             self.next_heartbeat_at = get_next_multiple(now, timings.heartbeat_interval);
         }

@@ -33,7 +33,11 @@ impl Session<'_> {
     ) -> Result<(), Failure> {
         counters::record_read();
         self.wait_for_confirmed_writes().await?;
-        if options.min_lsn > 0 || options.max_lag.is_some() || options.snapshot_id.is_some() {
+        if options.min_lsn > 0
+            || options.is_latest
+            || options.max_lag.is_some()
+            || options.snapshot_id.is_some()
+        {
             self.answer_reads().await?;
             self.transport.wait_until(Transport::has_capacity).await?;
             let view = Box::pin(self.get_view(options)).await?;
@@ -176,11 +180,20 @@ impl Session<'_> {
             ))
             .into());
         }
-        if database.get_applied_lsn() < min_lsn {
-            let wait = self.context.node.wait_for_applied_lsn(&database, min_lsn);
-            let wait = timeout(options.timeout, wait);
+        let (mut required_lsn, mut remaining_time) = (min_lsn, options.timeout);
+        if options.is_latest {
+            let start_time = Instant::now();
+            required_lsn = min_lsn.max(self.fetch_latest_lsn(&database, options.timeout).await?);
+            remaining_time = remaining_time.saturating_sub(start_time.elapsed());
+        }
+        if database.get_applied_lsn() < required_lsn {
+            let wait = self
+                .context
+                .node
+                .wait_for_applied_lsn(&database, required_lsn);
+            let wait = timeout(remaining_time, wait);
             if self.wait_for_lsn(&database, wait).await?.is_err() {
-                return Err(reject_unreached_lsn(&database, min_lsn, options.timeout).into());
+                return Err(reject_unreached_lsn(&database, required_lsn, options.timeout).into());
             }
         }
         if min_lsn > 0 {
@@ -198,6 +211,26 @@ impl Session<'_> {
             }
         }
         Ok(snapshot.map_or_else(|| database.get_view(), |(view, _)| view))
+    }
+
+    /// Returns an LSN that covers every commit acknowledged before the current request was sent.
+    async fn fetch_latest_lsn(
+        &mut self,
+        database: &Arc<Database>,
+        time_limit: Duration,
+    ) -> Result<u64, Failure> {
+        if let Some(lsn) = self.transport.latest_lsn {
+            return Ok(lsn);
+        }
+        let wait = timeout(time_limit, self.context.node.fetch_latest_lsn());
+        let lsn = self.wait_for_lsn(database, wait).await?.map_err(|_| {
+            let message = format_args!(
+                "LATEST got no confirmation from the primary and its quorum within {} ms",
+                time_limit.as_millis()
+            );
+            Error::new(ErrorCode::TryAgain, message)
+        })?;
+        Ok(*self.transport.latest_lsn.insert(lsn))
     }
 
     pub(super) async fn open_snapshot(&mut self, options: ReadOptions) -> Result<(), Failure> {
