@@ -14,7 +14,7 @@ use waybill_faultfs::FaultFileSystem;
 use waybill_fuzz::{
     DATA_DIRECTORY, DATABASE_ID, Damage, StoppedClock, get_database_options, run_stages,
 };
-use waybill_replication::protocol::{Channel, PROTOCOL_VERSIONS};
+use waybill_replication::protocol::{Channel, PROTOCOL_VERSION};
 use waybill_replication::{
     NodeId, NodeOptions, NodeState, Sender, StageDriver, State, Supervisor, SupervisorStep,
     initialize_node_with_ids,
@@ -41,7 +41,7 @@ enum Change<'a> {
 fn encode_message(body: &[u8], attachment: &[u8]) -> Vec<u8> {
     let mut bytes = Vec::new();
     for field in [
-        *PROTOCOL_VERSIONS.end(),
+        PROTOCOL_VERSION,
         body.len() as u32,
         attachment.len() as u32,
         xxh3_64(body) as u32,
@@ -110,6 +110,18 @@ fuzz_target!(|changes: Vec<Change>| {
         leader.poll(Duration::ZERO).unwrap();
         run_stages(&database).unwrap();
     }
+    // The primary sends frames only to a follower that its log names.
+    let mut applicant = Supervisor::new(follower_node.clone(), Duration::ZERO);
+    applicant.poll(Duration::ZERO).unwrap();
+    applicant.finish_connect(Duration::ZERO, Ok(()));
+    let mut sender = Sender::new(primary.clone(), Duration::ZERO);
+    let channel = applicant.get_channel().unwrap();
+    forward_messages(channel, &mut sender.channel, &mut std::iter::empty());
+    sender.poll(Duration::ZERO, IoMode::Blocking);
+    leader.poll(Duration::ZERO).unwrap();
+    run_stages(&database).unwrap();
+    let membership = primary.get_status(Duration::ZERO).membership.unwrap();
+    assert_eq!(membership.followers.len(), 1);
     let position = database.get_appended_position();
 
     let mut follower = Supervisor::new(follower_node.clone(), Duration::ZERO);

@@ -94,10 +94,6 @@ impl SegmentHeader {
 
     /// Reads and verifies the header of the segment `file`, which is open at `path`.
     pub fn read(file: &dyn File, path: &Path) -> Result<Self> {
-        Ok(Self::read_with_version(file, path)?.0)
-    }
-
-    fn read_with_version(file: &dyn File, path: &Path) -> Result<(Self, u32)> {
         let length = file.get_length().context("access", path)?;
         if length < BLOCK_BYTES {
             let problem = format!("the file has only {length} bytes");
@@ -108,7 +104,7 @@ impl SegmentHeader {
         if let Some(unreadable) = read_or_zero_blocks(file, block, 0).context("read", path)? {
             return Err(build_header_error(path, &unreadable.to_string()));
         }
-        let (version, mut input) =
+        let (_, mut input) =
             FORMAT
                 .unseal_any_version(block, path)
                 .map_err(|error| match error {
@@ -127,7 +123,7 @@ impl SegmentHeader {
             let problem = format!("it continues the log after {}", header.previous);
             return Err(build_header_error(path, &problem));
         }
-        Ok((header, version))
+        Ok(header)
     }
 }
 
@@ -189,7 +185,7 @@ impl Segment {
             let file = file_system
                 .open(&path, OpenMode::ReadDirect)
                 .context("open", &path)?;
-            let (header, version) = SegmentHeader::read_with_version(&*file, &path)?;
+            let header = SegmentHeader::read(&*file, &path)?;
             if header.database_id != database_id {
                 let found_id = header.database_id;
                 let problem = format!("it belongs to database {found_id}, expected {database_id}");

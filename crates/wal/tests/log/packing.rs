@@ -436,34 +436,6 @@ fn empty_segment_of_version_1_gets_version_2_before_its_first_frame() {
     assert_eq!(file_system.read_file(path).unwrap(), header);
 }
 
-#[test]
-fn legacy_end_excludes_the_frames_after_the_upgrade() {
-    let append_frame = |log: &mut TestLog| {
-        let mut builder = BatchBuilder::new(log.history.get_last());
-        builder.append_with(FrameKind::Commit, |output| output.push(1));
-        let group = log.write_batch(builder.take_batch()).unwrap();
-        log.opened.witness.record(&[group]).unwrap();
-    };
-    let (file_system, mut log) = TestLog::create(0);
-    append_frame(&mut log);
-    log = log.recover(&file_system);
-    assert_eq!(log.opened.log.get_legacy_end(), None);
-    let end = log.history.get_last();
-    let format = SealedFormat {
-        magic: *b"WBSEGMNT",
-        version: 2,
-    };
-    for path in list_segments(&file_system) {
-        let bytes = file_system.read_file(&path).unwrap();
-        overwrite_file(&file_system, &path, 0, &format.seal(&bytes[12..4088]));
-    }
-    for _ in 0..2 {
-        log = log.recover(&file_system);
-        assert_eq!(log.opened.log.get_legacy_end(), Some(end));
-        append_frame(&mut log);
-    }
-}
-
 proptest! {
     #[test]
     fn any_mix_of_frames_is_recovered_exactly(
