@@ -50,7 +50,8 @@ impl Database {
 
     /// Returns whether this follower's log must not count as a copy of a new commit.
     pub fn must_withhold_acknowledgements(&self) -> bool {
-        self.log_damage.is_checkpoint_pending() && self.is_synchronous()
+        // A report can precede the heartbeat that says so on a new connection.
+        self.log_damage.is_checkpoint_pending() && (self.is_sync_awaited() || self.is_synchronous())
     }
 
     /// Starts the steps if recovery would halt at the damaged file at `path`. May read the disk.
