@@ -6,6 +6,9 @@ use std::time::Duration;
 
 use waybill_engine::Clock;
 
+/// The terms and LSNs of a forced promotion derive from the Unix time, so it has a realistic size.
+const START_UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
+
 /// The time since the start of a cluster, in whole microseconds. Clones share it.
 #[derive(Clone, Default)]
 pub struct VirtualTime(Arc<AtomicU64>);
@@ -51,6 +54,6 @@ impl Clock for NodeClock {
     }
 
     fn get_unix_time(&self) -> Duration {
-        self.get_monotonic_time()
+        START_UNIX_TIME + self.get_monotonic_time()
     }
 }

@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use waybill_engine::{Epoch, NodeId};
-use waybill_replication::{JUMP_LENGTH, NodeState, NodeStatus};
+use waybill_engine::{Epoch, is_same_generation};
+use waybill_replication::{NodeState, NodeStatus};
 use waybill_wal::{DatabaseId, Lsn};
 
 use crate::NodeIndex;
@@ -23,6 +23,9 @@ pub enum Invariant {
     UniqueLsn,
     /// A forced promotion gives up only commits that none of its supporters holds.
     ForcedLoss,
+    /// `NoLoss` and `UniqueLsn` also hold for the commits that an asynchronous primary has shown to
+    /// no other node. An old or second directory of that primary can break this undetectably.
+    NoUnshippedLoss,
 }
 
 /// A history without an [`Invariant`].
@@ -45,19 +48,15 @@ struct LogEnd {
 struct EpochRecord {
     epoch: Epoch,
     previous: Option<LogEnd>,
+    /// The machine on which it has first appeared.
+    author_index: NodeIndex,
+    /// Whether it starts a generation of terms.
+    is_forced: bool,
     /// The last of its frames that clients could have seen. The epoch frame itself is invisible.
     exposed_lsn: Lsn,
+    /// As `exposed_lsn`, for the frames that a second machine holds.
+    shipped_lsn: Lsn,
     has_accepted_writes: bool,
-}
-
-impl EpochRecord {
-    fn has_exposed_frames(&self) -> bool {
-        self.exposed_lsn > self.epoch.first_lsn
-    }
-
-    fn is_forced(&self) -> bool {
-        self.epoch.first_lsn - self.epoch.previous_lsn > JUMP_LENGTH / 2
-    }
 }
 
 /// The history of one database.
@@ -66,7 +65,6 @@ struct EpochTree {
     /// In the order of their first appearance.
     records: Vec<EpochRecord>,
     indexes_by_id: BTreeMap<u64, usize>,
-    primaries_by_term: BTreeMap<u64, NodeId>,
     /// The term and the durable log of each machine at its last observation.
     machines: BTreeMap<NodeIndex, (u64, LogEnd)>,
     /// The first violation of each invariant.
@@ -84,20 +82,28 @@ impl History {
             return;
         };
         let (tree, epochs) = (self.0.entry(id).or_default(), database.get_epochs());
-        tree.record_epochs(&epochs);
+        tree.record_epochs(&epochs, index);
         let durable_lsn = database.get_log().get_durable_position().lsn;
         if let Some(end) = tree.find_log_end(&epochs, durable_lsn) {
             tree.machines.insert(index, (status.term, end));
         }
         if let (Ok(_), Some(epoch)) = (node.get_writable(), epochs.last()) {
-            tree.record_primary(tree.indexes_by_id[&epoch.id], status.node_id);
+            tree.record_writable_epoch(tree.indexes_by_id[&epoch.id]);
         }
-
+        let lsn = database.load_view().get_lsn();
         if node.get_readable().is_ok()
-            && let Some(end) = tree.find_log_end(&epochs, database.load_view().get_lsn())
+            && let Some(end) = tree.find_log_end(&epochs, lsn)
         {
-            tree.record_exposure(end);
+            let has_quorum = (database.get_membership())
+                .is_some_and(|logged| logged.membership.is_synchronous() && logged.lsn < lsn);
+            tree.record_exposure(end, index, has_quorum);
         }
+    }
+
+    /// Returns the number of forced promotions that have logged an epoch frame.
+    pub fn count_forced_epochs(&self) -> usize {
+        let records = self.0.values().flat_map(|tree| &tree.records);
+        records.filter(|record| record.is_forced).count()
     }
 
     /// Returns the first violation of each invariant that the history lacks.
@@ -139,19 +145,32 @@ impl EpochTree {
         get_rank(index) > get_rank(other_index)
     }
 
-    fn record_epochs(&mut self, epochs: &[Epoch]) {
+    fn record_epochs(&mut self, epochs: &[Epoch], author_index: NodeIndex) {
         let is_known = |epoch: &Epoch| self.indexes_by_id.contains_key(&epoch.id);
         let known_count = epochs.iter().rposition(is_known).map_or(0, |it| it + 1);
+        // A log that the cluster has not written can be of a format in which a term has many epochs.
+        let is_imported = self.records.is_empty();
         for (position, &epoch) in epochs.iter().enumerate().skip(known_count) {
-            let index = self.records.len();
+            let mut known_epochs = self.records.iter().map(|record| record.epoch);
+            if let Some(other) = known_epochs.find(|other| other.term == epoch.term && !is_imported)
+            {
+                let detail = format!("{other:?} and {epoch:?} have one term");
+                self.add_violation(Invariant::SinglePrimary, detail);
+            }
+            let (index, earlier_epochs) = (self.records.len(), &epochs[..position]);
+            let is_forced = (earlier_epochs.last())
+                .is_some_and(|earlier| !is_same_generation(earlier.term, epoch.term));
             self.indexes_by_id.insert(epoch.id, index);
             self.records.push(EpochRecord {
                 epoch,
-                previous: self.find_log_end(&epochs[..position], epoch.previous_lsn),
+                previous: self.find_log_end(earlier_epochs, epoch.previous_lsn),
+                author_index,
+                is_forced,
                 exposed_lsn: 0,
+                shipped_lsn: 0,
                 has_accepted_writes: false,
             });
-            if self.records[index].is_forced() {
+            if is_forced {
                 self.check_supporters(index);
             }
         }
@@ -183,31 +202,35 @@ impl EpochTree {
         }
     }
 
-    fn record_primary(&mut self, epoch_index: usize, node_id: NodeId) {
-        let record = &mut self.records[epoch_index];
-        if std::mem::replace(&mut record.has_accepted_writes, true) {
-            return;
-        }
-        let term = record.epoch.term;
-        let primary_id = *self.primaries_by_term.entry(term).or_insert(node_id);
-        if primary_id != node_id {
-            let detail = format!("nodes {primary_id} and {node_id} accept writes in term {term}");
-            self.add_violation(Invariant::SinglePrimary, detail);
-        }
-        for earlier_index in 0..self.records.len() {
-            self.check_commits(earlier_index, epoch_index);
+    fn record_writable_epoch(&mut self, epoch_index: usize) {
+        if !std::mem::replace(&mut self.records[epoch_index].has_accepted_writes, true) {
+            for earlier_index in 0..self.records.len() {
+                self.check_commits(earlier_index, epoch_index);
+            }
         }
     }
 
-    fn record_exposure(&mut self, last: LogEnd) {
+    /// Records that clients of the machine at `index` can see the log that ends at `last`.
+    fn record_exposure(&mut self, last: LogEnd, index: NodeIndex, has_quorum: bool) {
         let mut next = Some(last);
         while let Some(LogEnd { epoch_index, lsn }) = next {
             let record = &mut self.records[epoch_index];
-            if lsn <= record.exposed_lsn {
+            let is_shipped = has_quorum || index != record.author_index;
+            if lsn
+                <= if is_shipped {
+                    record.shipped_lsn
+                } else {
+                    record.exposed_lsn
+                }
+            {
                 return;
             }
-            (record.exposed_lsn, next) = (lsn, record.previous);
-            for other_index in (0..self.records.len()).filter(|&index| index != epoch_index) {
+            record.exposed_lsn = record.exposed_lsn.max(lsn);
+            if is_shipped {
+                record.shipped_lsn = lsn;
+            }
+            next = record.previous;
+            for other_index in (0..self.records.len()).filter(|&other| other != epoch_index) {
                 self.check_commits(epoch_index, other_index);
                 self.check_lsns(epoch_index, other_index);
             }
@@ -218,31 +241,45 @@ impl EpochTree {
     /// that of a later primary.
     fn check_commits(&mut self, epoch_index: usize, later_index: usize) {
         let (record, later) = (&self.records[epoch_index], &self.records[later_index]);
-        let lsn = record.exposed_lsn;
-        let last_commit = LogEnd { epoch_index, lsn };
-        let must_follow = record.has_exposed_frames()
-            && later.has_accepted_writes
-            && self.is_later(later_index, epoch_index);
-        if !must_follow || self.is_ancestor(last_commit, later_index) {
+        if !(later.has_accepted_writes && self.is_later(later_index, epoch_index)) {
             return;
         }
+        let is_lost = |&(_, lsn): &(Invariant, Lsn)| {
+            lsn > record.epoch.first_lsn
+                && !self.is_ancestor(LogEnd { epoch_index, lsn }, later_index)
+        };
+        let promises = [
+            (Invariant::NoLoss, record.shipped_lsn),
+            (Invariant::NoUnshippedLoss, record.exposed_lsn),
+        ];
+        let Some((invariant, lsn)) = promises.into_iter().find(is_lost) else {
+            return;
+        };
         let is_given_up = (self.list_ends(later.previous).map(|end| end.epoch_index))
             .chain([later_index])
-            .any(|index| self.records[index].is_forced() && self.is_later(index, epoch_index));
+            .any(|index| self.records[index].is_forced && self.is_later(index, epoch_index));
         if !is_given_up {
             let (epoch, later) = (record.epoch, later.epoch);
             let detail = format!("{later:?} accepts writes without LSN {lsn} of {epoch:?}");
-            self.add_violation(Invariant::NoLoss, detail);
+            self.add_violation(invariant, detail);
         }
     }
 
     fn check_lsns(&mut self, epoch_index: usize, other_index: usize) {
-        let (record, other) = (&self.records[epoch_index], &self.records[other_index]);
-        let lsn = record.exposed_lsn.min(other.exposed_lsn);
-        if lsn > record.epoch.first_lsn.max(other.epoch.first_lsn) {
-            let (epoch, other) = (record.epoch, other.epoch);
-            let detail = format!("clients have seen LSN {lsn} of {epoch:?} and of {other:?}");
-            self.add_violation(Invariant::UniqueLsn, detail);
+        // Only the earlier of two epochs can lose its frames to an old disk.
+        let [record, later] = match self.is_later(other_index, epoch_index) {
+            true => [epoch_index, other_index],
+            false => [other_index, epoch_index],
         }
+        .map(|index| &self.records[index]);
+        let first_lsn = record.epoch.first_lsn.max(later.epoch.first_lsn) + 1;
+        let invariant = match later.exposed_lsn >= first_lsn {
+            true if record.shipped_lsn >= first_lsn => Invariant::UniqueLsn,
+            true if record.exposed_lsn >= first_lsn => Invariant::NoUnshippedLoss,
+            _ => return,
+        };
+        let (epoch, later) = (record.epoch, later.epoch);
+        let detail = format!("clients have seen LSN {first_lsn} of {epoch:?} and of {later:?}");
+        self.add_violation(invariant, detail);
     }
 }

@@ -57,7 +57,7 @@ impl From<InvariantViolation> for Violation {
     fn from(InvariantViolation { invariant, detail }: InvariantViolation) -> Self {
         let check = match invariant {
             Invariant::SinglePrimary => Check::SinglePrimary,
-            Invariant::NoLoss => Check::NoLoss,
+            Invariant::NoLoss | Invariant::NoUnshippedLoss => Check::NoLoss,
             Invariant::UniqueLsn => Check::UniqueLsn,
             Invariant::ForcedLoss => Check::ForcedLoss,
         };
