@@ -5,19 +5,17 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use waybill_engine::{Database, LoggedMembership, compute_digest};
+use waybill_engine::{Database, Membership, Peer, compute_digest};
 use waybill_replication::State;
 
+use crate::lost_nodes::MemberAges;
 use crate::node::Machine;
 use crate::reads::check_whole_view;
 use crate::violation::{ensure, violation};
-use crate::voter_history::VoterHistory;
 use crate::waits::{Declarations, Waits};
 use crate::workload::{Client, Importer};
 use crate::world::World;
-use crate::{
-    CrashKind, DiskFault, NodeIndex, Report, Result, Settings, WAITS_FOR_LOST_NODES, WaitKind,
-};
+use crate::{CrashKind, DiskFault, NodeIndex, Report, Result, Settings};
 
 /// A machine is scheduled this many times as often as all clients together.
 const MACHINE_WEIGHT: usize = 4;
@@ -30,7 +28,7 @@ const POLL_INTERVAL_STEPS: u64 = 50;
 pub struct Cluster {
     pub(crate) world: World,
     pub(crate) machines: Vec<Machine>,
-    pub(crate) voter_history: VoterHistory,
+    pub(crate) member_ages: MemberAges,
     pub(crate) declarations: Declarations,
     clients: Vec<Client>,
     importers: Vec<Importer>,
@@ -51,7 +49,7 @@ impl Cluster {
                 .map(|_| Importer::default())
                 .collect(),
             is_under_load: true,
-            voter_history: VoterHistory::default(),
+            member_ages: MemberAges::default(),
             declarations: Declarations::default(),
             world,
         }
@@ -78,38 +76,12 @@ impl Cluster {
         description: &str,
         mut condition: impl FnMut(&Self) -> bool,
     ) -> Result {
-        let mut deadline = self.world.get_time() + PROGRESS_TIMEOUT;
-        let mut forced_promotion = None;
+        let deadline = self.world.get_time() + PROGRESS_TIMEOUT;
         let mut waits = Waits::new(self.world.get_time());
-        let mut has_declared_at_deadline = false;
         loop {
             waits.poll_cluster(self)?;
             if condition(self) {
                 return Ok(());
-            }
-            if self.world.get_time() >= deadline
-                && !has_declared_at_deadline
-                && waits.declare_losses(self, WaitKind::VoterChange)
-            {
-                has_declared_at_deadline = true;
-                deadline += PROGRESS_TIMEOUT;
-            }
-            if self.world.get_time() >= deadline && forced_promotion.is_none() {
-                let has_lost_candidate = waits.end_wait(self, WaitKind::Candidate).is_some();
-                if has_lost_candidate || self.awaits_lost_node() {
-                    self.check_override_wait(PROGRESS_TIMEOUT / 2)?;
-                    let description = self.describe_nodes();
-                    (self.world).record_event(WAITS_FOR_LOST_NODES, format_args!("{description}"));
-                    waits = Waits::new(self.world.get_time());
-                    forced_promotion = Some(self.force_promotion());
-                    deadline += PROGRESS_TIMEOUT;
-                }
-            }
-            if forced_promotion
-                .as_mut()
-                .is_some_and(|is_refused| is_refused())
-            {
-                forced_promotion = Some(self.force_promotion());
             }
             ensure!(
                 self.world.get_time() < deadline,
@@ -117,8 +89,7 @@ impl Cluster {
                 "waited {PROGRESS_TIMEOUT:?} until {description}; {}",
                 self.describe_nodes()
             );
-            if self.world.settings.failover.is_some() && self.world.choose_one_in(100) {
-                self.replace_missing_primary();
+            if self.world.settings.has_failover && self.world.choose_one_in(100) {
                 self.add_missing_voters();
             }
             self.run_steps(POLL_INTERVAL_STEPS)?;
@@ -194,7 +165,6 @@ impl Cluster {
         self.machines.iter_mut().for_each(Machine::clear_faults);
         self.wait_for_new_commit()?;
         self.wait_for_convergence()?;
-        self.voter_history.record_convergence(&self.machines);
         let mut digests = Vec::new();
         for database in self.machines.iter().filter_map(Machine::get_database) {
             let view = database.get_view();
@@ -212,6 +182,15 @@ impl Cluster {
         Ok(())
     }
 
+    /// As [`Self::check_liveness`], and checks that all lost voters are replaced and no node waits.
+    pub fn check_recovery(&mut self) -> Result {
+        self.check_liveness()?;
+        self.run_without_load_until("the cluster has all of its voters", |cluster| {
+            let statuses = cluster.machines.iter().filter_map(Machine::get_status);
+            cluster.has_all_voters() && { statuses }.all(|status| status.wait.is_none())
+        })
+    }
+
     /// Returns the summary of the run so far.
     pub fn get_report(&self) -> &Report {
         &self.world.report
@@ -226,7 +205,7 @@ impl Cluster {
             .random_range(0..=self.machines.len() * MACHINE_WEIGHT);
         if let Some(machine) = self.machines.get_mut(choice / MACHINE_WEIGHT) {
             machine.run_step(world)?;
-            self.voter_history.record_step(machine);
+            self.member_ages.record_step(machine);
             self.declarations.record_step(machine);
             return Ok(());
         }
@@ -251,35 +230,41 @@ impl Cluster {
             self.world.model.get_last_entry().position
         );
         for machine in &self.machines {
-            let status = machine.get_status().map(|status| {
-                (
-                    status.node_id,
-                    status.role,
-                    status.term,
-                    status.state,
-                    status.upstream_address,
-                    status.progress,
-                    status.last_error,
-                )
-            });
+            description += &format!("\n  node {}: {:?}", machine.index, machine.progress);
+            let Some(status) = machine.get_status() else {
+                continue;
+            };
             description += &format!(
-                "; node {}: {:?}, {status:?}",
-                machine.index, machine.progress
+                "\n    {} {:?} {:?}, term {}, log {:?}, upstream {:?}, error {:?}, wait {:?}",
+                status.node_id,
+                status.role,
+                status.state,
+                status.term,
+                machine.describe_member().and_then(|state| state.log),
+                status.upstream_address,
+                status.last_error,
+                status.wait.map(|wait| (wait.reason, wait.message)),
             );
-            let memberships = machine
-                .get_database()
-                .map(|database| database.get_memberships());
-            for LoggedMembership { lsn, membership } in memberships.unwrap_or_default().iter() {
-                let voters = (membership.voters.iter())
-                    .map(|peer| format!("{}={}", peer.address, peer.node_id.0));
-                description += &format!(
-                    " [LSN {lsn}: k={}, primary {}, {}]",
-                    membership.sync_follower_count,
-                    membership.primary_id.0,
-                    voters.collect::<Vec<_>>().join(" ")
-                );
+            if let Some(membership) = status.membership {
+                description += &format!("\n    {}", describe_membership(&membership));
             }
         }
         description
     }
+}
+
+fn describe_membership(membership: &Membership) -> String {
+    let format_peers = |peers: &mut dyn Iterator<Item = &Peer>| {
+        Vec::from_iter(peers.map(|peer| format!("{}={}", peer.address, peer.node_id))).join(" ")
+    };
+    let sets = membership.list_voter_sets().map(|set| {
+        let voters = format_peers(&mut set.list_peers());
+        format!("k={} [{voters}]", set.sync_follower_count)
+    });
+    format!(
+        "primary {}, {}, followers [{}]",
+        membership.primary_id,
+        Vec::from_iter(sets).join(" after "),
+        format_peers(&mut membership.followers.iter())
+    )
 }

@@ -32,14 +32,12 @@ mod runner;
 mod settings;
 mod sweep;
 mod violation;
-mod voter_history;
 mod waits;
 mod workload;
 mod world;
 
 pub use bit_flips::sweep_bit_flips;
 pub use cluster::Cluster;
-pub use lost_nodes::WAITS_FOR_LOST_NODES;
 pub use node::{CrashKind, DiskFault};
 pub use runner::{Failure, run_cases, run_seed, run_seed_twice};
 pub use settings::Settings;

@@ -51,12 +51,23 @@ struct Options {
     /// Prints each violation of a random run and continues, to show how often each kind occurs.
     #[arg(long)]
     keep_going: bool,
+    /// Gives all seeds of a mode with failover this `--sync-followers`: a number, or `default`.
+    #[arg(long, value_parser = parse_sync_followers)]
+    sync_followers: Option<SyncFollowers>,
     /// Runs each seed of a random run twice, and compares the events.
     #[arg(long)]
     twice: bool,
     /// Prints the settings and every event of a random run.
     #[arg(long, conflicts_with = "seed_count")]
     trace: bool,
+}
+
+#[derive(Clone, Copy)]
+struct SyncFollowers(Option<usize>);
+
+fn parse_sync_followers(text: &str) -> Result<SyncFollowers, std::num::ParseIntError> {
+    let count = (text != "default").then(|| text.parse());
+    count.transpose().map(SyncFollowers)
 }
 
 fn run_simulations(options: &Options) -> Result<Counters, Failure> {
@@ -76,17 +87,19 @@ fn run_simulations(options: &Options) -> Result<Counters, Failure> {
         Mode::BitFlips => run_sweeps(sweep_bit_flips),
         Mode::Random | Mode::Operands | Mode::Failover | Mode::Transitions | Mode::OldDisks => {
             run_cases(seeds, thread_count, |seed| {
-                let settings = match options.mode {
+                let mut settings = match options.mode {
                     Mode::Operands => Settings::from_seed_with_operands(seed),
                     Mode::Failover => Settings::from_seed_with_failover(seed),
                     Mode::Transitions => Settings::from_seed_with_transitions(seed),
                     Mode::OldDisks => Settings::from_seed_with_old_disks(seed),
                     _ => Settings::from_seed(seed),
                 };
-                let settings = Settings {
-                    prints_trace: options.trace,
-                    ..settings
-                };
+                settings.prints_trace = options.trace;
+                if let Some(SyncFollowers(count)) = options.sync_followers
+                    && settings.has_failover
+                {
+                    settings = settings.with_sync_follower_count(count);
+                }
                 if options.trace {
                     println!("{settings:?}");
                 }

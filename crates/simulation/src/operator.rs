@@ -1,14 +1,16 @@
 //! Promotions, membership changes, new addresses and lost disks in a cluster with failover.
 //!
-//! The operator forces no promotion here, and loses a disk only while every node is an intact
-//! voter. So the model's history must keep growing, whatever else fails meanwhile.
+//! The operator forces no promotion here, and loses a disk only while the cluster is intact. So the
+//! model's history must keep growing, whatever else fails meanwhile.
 
 use std::time::Duration;
 
 use rand::Rng;
+use waybill_engine::{Membership, Peer};
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::{AdminCommand, PromoteOptions, Role, State};
+use waybill_replication::{AdminCommand, NodeStatus, PromoteOptions, Role, State};
 
+use crate::node::Machine;
 use crate::{Cluster, CrashKind, NodeIndex, Result};
 
 impl Cluster {
@@ -25,35 +27,37 @@ impl Cluster {
             1 if self.find_intact_primary().is_some() => AdminCommand::SetSyncFollowerCount(
                 self.world.random.random_range(0..self.machines.len() - 1),
             ),
-            _ => return self.add_all_voters(),
+            2 => AdminCommand::AddVoter(address),
+            _ => return self.add_removed_voters(),
         };
         self.submit_to_primary(command);
     }
 
-    fn add_all_voters(&mut self) {
-        for index in 0..self.machines.len() {
-            let address = self.world.settings.format_address(index);
-            self.submit_to_primary(AdminCommand::AddVoter(address));
+    /// Adds removed voters again if the primary has restarted with too few for `--sync-followers`.
+    pub(crate) fn add_missing_voters(&mut self) {
+        let lacks_voters = |membership: Membership| {
+            membership.current.sync_follower_count >= membership.current.voters.len()
+        };
+        if self.get_primary_membership().is_some_and(lacks_voters) {
+            self.add_removed_voters();
         }
     }
 
-    /// Adds removed voters again if the primary has restarted with too few for `--sync-followers`.
-    pub(crate) fn add_missing_voters(&mut self) {
-        let status = (self.find_primary()).and_then(|index| self.machines[index].get_status());
-        let Some(membership) = (status.and_then(|status| status.membership)).filter(|membership| {
-            membership.sync_follower_count >= membership.voters.len()
-                && !membership.removed_ids.is_empty()
-        }) else {
+    fn add_removed_voters(&mut self) {
+        let Some(membership) = self.get_primary_membership() else {
             return;
         };
         for index in 0..self.machines.len() {
-            // The command for a voter cannot commit, and would keep the primary busy for the others.
             let status = self.machines[index].get_status();
-            if status.is_some_and(|status| membership.find_voter(status.node_id).is_none()) {
+            if status.is_some_and(|status| membership.removed_ids.contains(&status.node_id)) {
                 let address = self.world.settings.format_address(index);
                 self.submit_to_primary(AdminCommand::AddVoter(address));
             }
         }
+    }
+
+    fn get_primary_membership(&self) -> Option<Membership> {
+        self.machines[self.find_primary()?].get_status()?.membership
     }
 
     /// Restarts all nodes at new addresses, of which each is told only one.
@@ -74,24 +78,6 @@ impl Cluster {
             format_args!("all follow node {root_index}"),
         );
         (0..self.machines.len()).try_for_each(|index| self.crash_node(index, CrashKind::Kill))
-    }
-
-    /// Promotes a random node if the cluster has no primary and will not elect one by itself.
-    pub(crate) fn replace_missing_primary(&mut self) {
-        let needs_operator = (self
-            .machines
-            .iter()
-            .filter_map(|machine| machine.get_database()))
-        .any(|database| {
-            database.get_memberships().iter().any(|logged| {
-                !(1..logged.membership.voters.len())
-                    .contains(&logged.membership.sync_follower_count)
-            })
-        });
-        if self.find_primary().is_none() && needs_operator {
-            let index = self.world.random.random_range(0..self.machines.len());
-            self.request_promotion(index);
-        }
     }
 
     /// Gives a node `disk`, which is empty or a copy, if the cluster is certain to survive that.
@@ -128,35 +114,50 @@ impl Cluster {
     }
 
     /// Returns the primary, and whether it is synchronous, if all nodes serve in its term and know
-    /// that they all are voters.
+    /// that no change is pending and that all voters exist.
     pub(crate) fn find_intact_primary(&self) -> Option<(NodeIndex, bool)> {
-        let statuses: Vec<_> = self
-            .machines
-            .iter()
-            .map(|machine| machine.get_status())
-            .collect::<Option<_>>()?;
-        let primary_index = statuses
-            .iter()
-            .position(|status| status.role == Role::Primary)?;
-        let memberships = self.get_database(primary_index)?.get_memberships();
-        let [logged] = &memberships[..] else {
-            return None;
+        let statuses = self.machines.iter().map(Machine::get_status);
+        let statuses: Vec<_> = statuses.collect::<Option<_>>()?;
+        let primary_index = self.find_primary()?;
+        let (primary, logged) = (&statuses[primary_index], self.get_database(primary_index)?.get_membership()?);
+        let membership = &logged.membership;
+        let is_current = |status: &NodeStatus| {
+            (status.state, status.term) == (State::Serving, primary.term)
+                && status.membership == primary.membership
+                && status.quorum_lsn >= logged.lsn
         };
-        let is_intact = statuses.iter().enumerate().all(|(index, status)| {
-            (status.state, status.term) == (State::Serving, statuses[primary_index].term)
-                && logged.membership.find_voter(status.node_id).is_some()
-                && self
-                    .get_database(index)
-                    .is_some_and(|database| database.get_memberships() == memberships)
-        });
-        (is_intact && logged.membership.voters.len() == statuses.len())
-            .then_some((primary_index, logged.membership.is_synchronous()))
+        let exists = |peer: &Peer| statuses.iter().any(|it| it.node_id == peer.node_id);
+        (statuses.iter().all(is_current)
+            && membership.previous.is_none()
+            && membership.list_voters().all(exists))
+        .then_some((primary_index, membership.is_synchronous()))
     }
 
-    /// Returns a running node that has the primary's role. It may be deposed.
+    /// Returns whether the cluster is intact, and has the voters and the k that its nodes allow.
+    pub(crate) fn has_all_voters(&self) -> bool {
+        let (Some((primary_index, _)), Some(membership)) =
+            (self.find_intact_primary(), self.get_primary_membership())
+        else {
+            return false;
+        };
+        let (settings, set) = (&self.world.settings, &membership.current);
+        let is_spare = |machine: &Machine| {
+            let status = machine.get_status().expect("the cluster is intact");
+            let is_direct = settings.upstreams[machine.index].is_none_or(|it| it == primary_index);
+            is_direct
+                && !settings.declines_vote(machine.index)
+                && !set.contains(status.node_id)
+                && !membership.removed_ids.contains(&status.node_id)
+        };
+        let target_count = (2 * set.sync_follower_count + 1).max(3);
+        (set.voters.len() >= target_count || !self.machines.iter().any(is_spare))
+            && (set.is_synchronous() || membership.has_sync_opt_out || set.voters.len() < 3)
+    }
+
+    /// Returns a running node that has won an election. It may be deposed.
     pub(crate) fn find_primary(&self) -> Option<NodeIndex> {
         self.machines.iter().position(|machine| {
-            (machine.get_node()).is_some_and(|node| node.get_role() == Role::Primary)
+            (machine.describe_member()).is_some_and(|state| state.role == Role::Primary)
         })
     }
 

@@ -68,8 +68,8 @@ fn run_faults(cluster: &mut Cluster) -> Result {
     if cluster.world.settings.targets_transitions && !has_old_disks {
         injector.restore_backups(cluster)?;
     }
-    cluster.check_liveness()?;
-    if cluster.world.settings.failover.is_none() {
+    cluster.check_recovery()?;
+    if !cluster.world.settings.has_failover {
         injector.run_with_stored_damage(cluster)?;
     }
     Ok(())

@@ -27,9 +27,14 @@ pub struct Settings {
     pub address_generation: u64,
     /// A node and its clone, which has taken its address.
     pub shared_address: Option<(NodeIndex, NodeIndex)>,
-    /// The initial `--sync-followers` of a run with promotions, membership changes and lost
-    /// primaries. `None` keeps the first primary.
-    pub failover: Option<usize>,
+    /// Whether the run has promotions, membership changes and lost primaries.
+    pub has_failover: bool,
+    /// The `--sync-followers` of all nodes. `None` is the default, which depends on their number.
+    pub sync_follower_count: Option<usize>,
+    /// The nodes take turns in this many zones. With 0, none has `--zone`.
+    pub zone_count: usize,
+    /// The node that runs with `--no-vote`.
+    pub declining_index: Option<NodeIndex>,
     /// The options of every node's database.
     pub database: DatabaseOptions,
     /// Whether followers serve reads before they have caught up.
@@ -98,7 +103,7 @@ impl Settings {
             upstreams,
             address_generation: 0,
             shared_address: None,
-            failover: None,
+            has_failover: false, sync_follower_count: Some(0), zone_count: 0, declining_index: None,
             database,
             client_count: choose_size(1..6) as usize,
             importer_count: choose_size(0..4) as usize,
@@ -155,17 +160,20 @@ impl Settings {
     pub fn from_seed_with_failover(seed: u64) -> Self {
         let random = &mut SmallRng::seed_from_u64(!seed);
         let node_count = random.random_range(3..=5);
-        let sync_follower_count = if random.random_ratio(1, 6) {
-            0
-        } else {
-            random.random_range(1..node_count - 1)
+        let sync_follower_count = match random.random_range(0..6) {
+            0 => Some(0),
+            1..3 => None,
+            _ => Some(random.random_range(1..node_count - 1)),
         };
         let settings = Self::from_seed(seed);
         Self {
             upstreams: (0..node_count)
                 .map(|index| (index > 0).then_some(0))
                 .collect(),
-            failover: Some(sync_follower_count),
+            has_failover: true,
+            sync_follower_count,
+            zone_count: random.random_range(0..8usize).saturating_sub(4),
+            declining_index: random.random_ratio(1, 6).then_some(node_count - 1),
             // A failover takes longer than a restart.
             fault_interval_steps: 2 * settings.fault_interval_steps,
             ..settings
@@ -198,10 +206,10 @@ impl Settings {
         let mut settings = Self::from_seed_with_transitions(seed);
         let random = &mut SmallRng::seed_from_u64(seed.rotate_left(16));
         let node_count = random.random_range(2..=5);
-        let sync_follower_count = if random.random_ratio(1, 3) {
-            0
-        } else {
-            random.random_range(1..(node_count - 1).max(2))
+        let sync_follower_count = match random.random_range(0..3) {
+            0 => Some(0),
+            1 => None,
+            _ => Some(random.random_range(1..(node_count - 1).max(2))),
         };
         let mut upstreams = vec![Some(0); node_count];
         upstreams[0] = None;
@@ -211,13 +219,28 @@ impl Settings {
         settings.database.commit_id_retention = Duration::from_secs(random.random_range(4..60));
         Self {
             upstreams,
-            failover: Some(sync_follower_count),
+            sync_follower_count,
             allows_stale_reads: false,
             max_step_time: Duration::from_micros(random.random_range(500..1000)),
             fault_count: random.random_range(1..6),
             has_old_disks: true,
             ..settings
         }
+    }
+
+    /// Returns these settings with `--sync-followers count`, or without that flag, and enough nodes.
+    pub fn with_sync_follower_count(mut self, count: Option<usize>) -> Self {
+        self.sync_follower_count = count;
+        while self.upstreams.iter().filter(|it| **it == Some(0)).count() < count.unwrap_or(0) {
+            self.upstreams.push(Some(0));
+        }
+        self
+    }
+
+    /// A cluster keeps enough other nodes for each k that its operator can set.
+    pub(crate) fn declines_vote(&self, index: NodeIndex) -> bool {
+        self.declining_index == Some(index)
+            && self.sync_follower_count.is_none_or(|count| count < index)
     }
 
     pub(crate) fn get_database_id(&self) -> DatabaseId {
@@ -242,7 +265,9 @@ impl Settings {
             data_directory: PathBuf::from(DATA_DIRECTORY),
             advertise_address: self.format_address(index),
             follow: self.upstreams[index].map(|upstream| self.format_address(upstream)),
-            sync_follower_count: self.failover,
+            sync_follower_count: self.sync_follower_count,
+            declines_vote: self.declines_vote(index),
+            zone: index.checked_rem(self.zone_count).map(|zone| zone.to_string()),
             allow_stale_reads: self.allows_stale_reads,
             database: self.database.clone(),
             // About a tenth of the defaults, so that a run spends few steps on waiting.

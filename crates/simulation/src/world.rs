@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use waybill_cluster_driver::{
     Environment, History, Jitter, Network, NodeClock, StreamFault, VirtualTime, choose_log_uniform,
 };
-use waybill_replication::NodeId;
+use waybill_replication::ProcessId;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::model::Model;
@@ -55,6 +55,12 @@ pub struct Report {
     pub counters: Counters,
 }
 
+/// The process that has logged the epoch frame of a term, and when.
+pub(crate) struct TermStart {
+    pub process_id: ProcessId,
+    pub time: Duration,
+}
+
 /// The state outside the machines and clients.
 pub(crate) struct World {
     pub settings: Settings,
@@ -63,16 +69,17 @@ pub(crate) struct World {
     pub model: Model,
     pub history: History,
     pub report: Report,
-    /// The primary of each term.
-    pub primary_ids: BTreeMap<u64, NodeId>,
+    pub term_starts: BTreeMap<u64, TermStart>,
+    /// When a machine last got an old or empty disk.
+    pub last_disk_replacement: Option<Duration>,
     /// The last time at which the primary ran on an outdated disk; `MAX` while it does.
     pub outdated_primary_time: Option<Duration>,
     /// A running clone and its original, either of which may be refused and halt.
     pub cloned_indexes: Vec<NodeIndex>,
     /// Whether a bit was flipped on the disk of a running node, which explains corruption errors.
     pub has_stored_damage: bool,
-    /// Whether the operator has run `promote --accept-data-loss`.
-    pub has_forced_promotion: bool,
+    /// Whether the operator has run `promote --accept-data-loss` or `member remove --lost`.
+    pub has_override: bool,
     /// The last node that has changed its role, term or state, until the fault injector takes it.
     pub changed_node_index: Option<NodeIndex>,
     time: VirtualTime,
@@ -90,11 +97,11 @@ impl World {
                 trace_hash: 0,
                 counters: Counters::default(),
             },
-            primary_ids: BTreeMap::new(),
+            term_starts: BTreeMap::new(), last_disk_replacement: None,
             outdated_primary_time: None,
             cloned_indexes: Vec::new(),
             has_stored_damage: false,
-            has_forced_promotion: false,
+            has_override: false,
             changed_node_index: None,
             time,
             settings,

@@ -40,7 +40,7 @@ impl FaultInjector {
     }
 
     pub(super) fn restore_backup(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
-        if cluster.world.settings.failover.is_some() {
+        if cluster.world.settings.has_failover {
             let backup = self.backups[index]
                 .as_ref()
                 .filter(|backup| cluster.world.model.contains_position(backup.appended));
@@ -111,7 +111,7 @@ impl FaultInjector {
 
     pub(super) fn inject_empty_disk(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
         let disk = create_disk(&mut cluster.world);
-        if cluster.world.settings.failover.is_some() {
+        if cluster.world.settings.has_failover {
             cluster.lose_disk(index, disk, false)
         } else if cluster.world.settings.upstreams[index].is_some() {
             cluster
@@ -133,7 +133,7 @@ impl Cluster {
         disk: FaultFileSystem,
         event_name: &'static str,
     ) -> Result<(FaultFileSystem, Progress)> {
-        self.voter_history.record_disk_replacement(index);
+        self.world.last_disk_replacement = Some(self.world.get_time());
         let machine = &mut self.machines[index];
         machine.crash(&mut self.world, CrashKind::Kill)?;
         machine.disk.set_capacity(None);

@@ -73,7 +73,7 @@ impl FaultInjector {
     pub fn new(cluster: &mut Cluster) -> Self {
         let world = &mut cluster.world;
         let mut faults = FAULTS.to_vec();
-        if world.settings.failover.is_some() {
+        if world.settings.has_failover {
             faults.extend(FAILOVER_FAULTS);
         }
         for (_, weight) in &mut faults {

@@ -49,15 +49,16 @@ struct Roles {
     primary: NodeIndex,
     /// The node whose disk is rolled back, cloned or emptied.
     target: NodeIndex,
-    /// The other nodes, in random order.
+    /// The other nodes, in random order with the voters first.
     others: Vec<NodeIndex>,
+    is_target_voter: bool,
     membership: Membership,
 }
 
 impl Roles {
     /// A primary that restarts takes the follower count from its command line.
     fn stays_synchronous(&self, cluster: &Cluster) -> bool {
-        self.membership.is_synchronous() && cluster.world.settings.failover != Some(0)
+        self.membership.is_synchronous() && cluster.world.settings.sync_follower_count != Some(0)
     }
 
     fn is_target_asynchronous_primary(&self) -> bool {
@@ -69,8 +70,15 @@ impl Roles {
     fn split_at_commit_quorum(&self) -> (Vec<NodeIndex>, Vec<NodeIndex>) {
         let mut quorum = vec![self.primary, self.target];
         quorum.dedup();
-        let missing_count = self.membership.sync_follower_count.max(1) + 1 - quorum.len();
-        let (added, rest) = self.others.split_at(missing_count);
+        let set = &self.membership.current;
+        let missing_count = match set.is_synchronous() {
+            true => {
+                let follower_count = set.sync_follower_count.max(set.voters.len() / 2);
+                follower_count - usize::from(self.is_target_voter && self.target != self.primary)
+            }
+            false => 2 - quorum.len(),
+        };
+        let (added, rest) = self.others.split_at(missing_count.min(self.others.len()));
         quorum.extend(added);
         (quorum, rest.to_vec())
     }
@@ -87,16 +95,16 @@ impl FaultInjector {
         let choice = SCENARIOS.choose_weighted(&mut cluster.world.random, |(_, weight)| *weight);
         let (run_scenario, _) = choice.expect("the weights are positive");
         // A restarted primary takes the count from `--sync-followers`, which the operator may update.
-        let configured_count = cluster.world.settings.failover;
+        let configured_count = cluster.world.settings.sync_follower_count;
         if configured_count == Some(0)
             && roles.membership.is_synchronous()
             && cluster.world.random.random()
         {
-            cluster.world.settings.failover = Some(roles.membership.sync_follower_count);
+            cluster.world.settings.sync_follower_count = Some(roles.membership.current.sync_follower_count);
         }
         run_scenario(self, cluster, &roles)?;
         cluster.check_liveness()?;
-        cluster.world.settings.failover = configured_count;
+        cluster.world.settings.sync_follower_count = configured_count;
         Ok(())
     }
 
@@ -193,12 +201,12 @@ impl FaultInjector {
     /// Empties a voter and restarts it at once. It must take over its own vote, so that the cluster
     /// still survives the loss of the primary.
     fn run_quick_replacement(&mut self, cluster: &mut Cluster, roles: &Roles) -> Result {
-        let voter_count = roles.membership.voters.len();
+        let voter_count = roles.membership.current.voters.len();
         let statuses = cluster.machines.iter().filter_map(Machine::get_status);
         let running_count = statuses
             .filter(|status| roles.membership.find_voter(status.node_id).is_some())
             .count();
-        if roles.target == roles.primary || voter_count != cluster.machines.len() {
+        if roles.target == roles.primary || !roles.is_target_voter {
             return Ok(());
         }
         let disk = create_disk(&mut cluster.world);
@@ -220,8 +228,8 @@ impl FaultInjector {
                 cluster.crash_node(roles.target, CrashKind::Kill)?;
             }
         }
-        cluster.run_until("the emptied node is a voter", |cluster| {
-            cluster.find_intact_primary().is_some() || has_duplicate_voter(cluster, roles.primary)
+        cluster.run_until("the emptied voter is replaced", |cluster| {
+            cluster.has_all_voters() || has_duplicate_voter(cluster, roles.primary)
         })?;
         ensure!(
             !has_duplicate_voter(cluster, roles.primary),
@@ -229,7 +237,7 @@ impl FaultInjector {
             "two voters have the address of the emptied node {}",
             roles.target
         );
-        if !(1..voter_count - 1).contains(&roles.membership.sync_follower_count) {
+        if !(1..voter_count - 1).contains(&roles.membership.current.sync_follower_count) {
             return Ok(());
         }
         cluster.check_liveness()?;
@@ -321,9 +329,9 @@ impl FaultInjector {
 fn choose_roles(cluster: &mut Cluster) -> Option<Roles> {
     let primary = cluster.find_primary()?;
     let database = cluster.machines[primary].get_node()?.get_writable().ok()?;
-    let [logged] = &database.get_memberships()[..] else {
-        return None;
-    };
+    let logged = database.get_membership().filter(|logged| {
+        logged.membership.previous.is_none() && logged.lsn <= database.get_quorum_lsn()
+    })?;
     let (random, indexes) = (&mut cluster.world.random, 0..cluster.machines.len());
     let target = if random.random_ratio(1, 4) {
         primary
@@ -334,10 +342,16 @@ fn choose_roles(cluster: &mut Cluster) -> Option<Roles> {
         .filter(|index| ![primary, target].contains(index))
         .collect();
     others.shuffle(random);
+    let is_voter = |index: NodeIndex| {
+        let status = cluster.machines[index].get_status();
+        status.is_some_and(|status| logged.membership.has_vote(status.node_id))
+    };
+    others.sort_by_key(|&index| !is_voter(index));
     Some(Roles {
         primary,
         target,
         others,
+        is_target_voter: is_voter(target),
         membership: logged.membership.clone(),
     })
 }
@@ -345,8 +359,8 @@ fn choose_roles(cluster: &mut Cluster) -> Option<Roles> {
 fn has_duplicate_voter(cluster: &Cluster, index: NodeIndex) -> bool {
     let status = cluster.machines[index].get_status();
     let voters = (status.and_then(|status| status.membership))
-        .map_or_else(Vec::new, |membership| membership.voters);
-    let addresses: BTreeSet<&String> = voters.iter().map(|peer| &peer.address).collect();
+        .map_or_else(Vec::new, |membership| membership.current.voters);
+    let addresses: BTreeSet<&String> = voters.iter().map(|voter| &voter.peer.address).collect();
     addresses.len() < voters.len()
 }
 
@@ -390,6 +404,7 @@ impl Cluster {
         takes_address: bool,
     ) -> NodeIndex {
         let clone_index = self.machines.len();
+        self.world.last_disk_replacement = Some(self.world.get_time());
         let settings = &mut self.world.settings;
         settings.upstreams.push(settings.upstreams[index]);
         settings.shared_address = takes_address.then_some((index, clone_index));

@@ -244,7 +244,7 @@ impl Machine {
         {
             check_witness(&self.disk, index, self.progress)?;
             // The model does not know the uncommitted frames that a log may end with.
-            if world.settings.failover.is_none() && world.choose_one_in(8) {
+            if !world.settings.has_failover && world.choose_one_in(8) {
                 check_random_bit_flip(world, self)?;
             }
         }
@@ -368,7 +368,6 @@ impl Machine {
                     return observer.check_status(
                         world,
                         &status,
-                        node.get_readable().is_ok(),
                         &mut self.progress,
                     );
                 }

@@ -1,5 +1,6 @@
 //! The checks that run after each step of a node.
 
+use std::collections::btree_map::Entry;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use crate::model::Model;
 use crate::reads::{ReadFailure, check_random_read, check_repeated_reads, check_whole_view};
 use crate::settings::DATA_DIRECTORY;
 use crate::violation::{ensure, violation};
-use crate::world::World;
+use crate::world::{TermStart, World};
 use crate::{NodeIndex, Result};
 
 const READ_BATCH_BYTES: usize = 1 << 20;
@@ -98,7 +99,7 @@ impl Observer {
             .into());
         }
         // With failover, any node can be the first to show that a frame is committed.
-        let has_failover = world.settings.failover.is_some();
+        let has_failover = world.settings.has_failover;
         if has_failover {
             self.check_committed_frames(world, database)?;
             if !self.checked_database.ptr_eq(&Arc::downgrade(database)) {
@@ -181,7 +182,11 @@ impl Observer {
                 })?)
             }
         };
-        let quorum_lsn = database.get_quorum_lsn();
+        // Without failover, no other node can replace an epoch frame that has no quorum yet.
+        let quorum_lsn = match world.settings.has_failover {
+            true => database.get_quorum_lsn(),
+            false => log.get_durable_position().lsn,
+        };
         world
             .model
             .record_epochs(&database.get_epochs(), quorum_lsn);
@@ -226,7 +231,7 @@ impl Observer {
         );
         let (applied_lsn, view_lsn) = (database.get_applied_lsn(), database.load_view().get_lsn());
         ensure!(
-            world.settings.failover.is_some()
+            world.settings.has_failover
                 || (model.contains_position(durable)
                     && (role == Role::Primary || model.contains_position(appended))),
             FollowerPrefix,
@@ -266,7 +271,6 @@ impl Observer {
         &mut self,
         world: &mut World,
         status: &NodeStatus,
-        is_readable: bool,
         progress: &mut Progress,
     ) -> Result {
         let (index, applied_lsn) = (self.index, progress.applied_lsn);
@@ -287,26 +291,22 @@ impl Observer {
             "node {index} has halted: {:?}",
             status.last_error
         );
-        if status.role == Role::Primary && status.state != State::Recovering {
-            let primary_id = *world.primary_ids.entry(status.term).or_insert_with(|| {
-                world.report.counters.add("terms with a primary", 1);
-                status.node_id
-            });
+        let time = world.get_time();
+        if let Entry::Vacant(entry) = world.term_starts.entry(status.log_term) {
+            let process_id = status.process_id;
+            entry.insert(TermStart { process_id, time });
+            world.report.counters.add("terms with a primary", 1);
             ensure!(
-                primary_id == status.node_id,
-                SinglePrimary,
-                "nodes {primary_id} and {} are primaries of term {}",
-                status.node_id,
-                status.term
+                world.has_override || world.history.count_forced_epochs() == 0,
+                NoLoss,
+                "node {index} has forced term {} without the operator",
+                status.log_term
             );
         }
         if status.diverged_directory != self.diverged_directory {
             // No promotion of the simulation discards a commit, so no applied state is undone.
-            // The winner of a forced promotion answers reads while it waits for its quorum.
             ensure!(
-                self.state != State::Serving
-                    || status.state == State::Serving
-                    || (world.has_forced_promotion && status.role == Role::Primary && is_readable),
+                self.state != State::Serving || status.state == State::Serving,
                 NoFalseError,
                 "node {index} is {:?} after it removed uncommitted frames",
                 status.state
@@ -350,7 +350,7 @@ impl Observer {
         );
         // A node has caught up when it has reached its upstream, which may be a follower or deposed.
         let start_lsn = world.model.get_acknowledged_lsn(self.start_time);
-        let is_current = world.settings.failover.is_none()
+        let is_current = !world.settings.has_failover
             && (status.role == Role::Primary
                 || status.upstream_address == Some(world.settings.format_address(0)));
         ensure!(

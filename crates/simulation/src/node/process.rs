@@ -134,7 +134,7 @@ impl Process {
         // Recovery can keep frames that the model has not read, which a nested step could truncate.
         // Likewise, a nested step could acknowledge a frame that this one commits, and then crash.
         let may_commit =
-            world.settings.failover.is_some() && matches!(task, Task::Supervisor | Task::Senders);
+            world.settings.has_failover && matches!(task, Task::Supervisor | Task::Senders);
         if world.choose_one_in(4)
             && self.driver.is_recovered()
             && !may_commit

@@ -31,12 +31,6 @@ impl Declarations {
         self.0.contains_key(node_id)
     }
 
-    /// Returns whether some process has got a declaration of `node_id`, and is not known to have refused it.
-    pub fn may_have_been_accepted(&self, node_id: NodeId) -> bool {
-        (self.0.get(&node_id).into_iter().flat_map(BTreeMap::values))
-            .any(|request| !matches!(request.reply, Some(Err(AdminError::Refused(_)))))
-    }
-
     /// Discards the replies for a declared node that runs again on `machine`, from a snapshot. It can
     /// become a member again, and its next loss needs a new declaration.
     pub fn record_step(&mut self, machine: &Machine) {

@@ -1,7 +1,8 @@
 //! Asserts each wait for a destroyed node, and then takes the step of the runbook that ends it.
 //!
-//! A wait begins once `lost_nodes.rs` finds its precondition and a node advises its step. From then
-//! on, each poll asserts it. No other wait gets a step, so it ends as a violation of `Progress`.
+//! A wait begins once `lost_nodes.rs` finds its precondition and a node reports its [`WaitReason`].
+//! From then on, each poll asserts it. No other wait gets a step, so it ends as a violation of
+//! `Progress`, and so does one that no node reports.
 
 mod declarations;
 
@@ -9,49 +10,62 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use waybill_engine::NodeId;
-use waybill_replication::{NodeStatus, Role};
+use waybill_replication::{AdminCommand, NodeStatus, PromoteOptions, WaitReason, WaitStatus};
 use waybill_wal::Lsn;
 
 pub(crate) use self::declarations::Declarations;
 use crate::node::Machine;
 use crate::violation::ensure;
-use crate::{Cluster, Result};
+use crate::{Cluster, NodeIndex, Result};
 
 /// The time in which a cluster without faults finishes what it can do by itself.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
-/// How long the operator lets a wait last that stops commits or a follower.
-const DECLARATION_DELAY: Duration = Duration::from_secs(2);
-const LOST_CANDIDATE_ADVICE: &str =
-    "if the candidate is lost, run `waybill promote --accept-data-loss`";
+/// How long the operator lets a wait last. It exceeds the time after which a voter is replaced.
+const STEP_DELAY: Duration = Duration::from_secs(2);
 
-/// Why a cluster must wait for a node that no longer exists.
+/// Why a cluster must wait for a disk that no longer exists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WaitKind {
-    /// The other synchronous voters are too few, and the lost ones may have elected a primary.
-    Quorum,
-    /// A restarted asynchronous primary may lack commits that the lost follower holds.
-    Restart,
-    /// As `Restart`, for a primary or a candidate of a promotion that has not finished.
-    Promotion,
+    /// The other voters form no quorum, and the lost ones may have elected a primary.
+    Voters,
+    /// A restarted primary that has acknowledged alone may lack commits that a lost follower holds.
+    Followers,
     /// No earlier follower is left that could tell an old disk of the primary about a new one.
     NewFollower,
-    /// The lost voters may have promoted a node without knowing a change of voters or a rise of k.
-    VoterChange,
-    /// The lost candidate may have won, and acknowledged commits that no other node holds.
-    Candidate,
+    /// As `Voters`, and most synchronous voters are lost.
+    Majority,
+    /// The disk on which the last primary has acknowledged alone is lost, or rolled back to before
+    /// its term.
+    LastPrimary,
+    /// A forced promotion was interrupted.
+    RepeatedOverride,
 }
 
 impl WaitKind {
     /// Returns the name of the event with which the operator ends such a wait.
     pub fn get_event_name(self) -> &'static str {
         match self {
-            Self::Quorum => "losses declared for a quorum",
-            Self::Restart => "losses declared for a restart",
-            Self::Promotion => "losses declared for a promotion",
+            Self::Voters => "losses declared for a quorum",
+            Self::Followers => "losses declared for a restart",
             Self::NewFollower => "losses declared for a new follower",
-            Self::VoterChange => "losses declared for a change of voters",
-            Self::Candidate => "promotions forced after a lost candidate",
+            Self::Majority => "promotions forced without a majority",
+            Self::LastPrimary => "promotions forced without the last primary",
+            Self::RepeatedOverride => "promotions forced again",
         }
+    }
+
+    fn get_reason(self) -> WaitReason {
+        match self {
+            Self::Voters | Self::Majority => WaitReason::Voters,
+            Self::Followers | Self::NewFollower => WaitReason::Followers,
+            Self::LastPrimary => WaitReason::LastPrimary,
+            Self::RepeatedOverride => WaitReason::ForcedPromotion,
+        }
+    }
+
+    /// Returns whether its step is `member remove --lost`, and not a forced promotion.
+    fn is_ended_by_declaration(self) -> bool {
+        matches!(self, Self::Voters | Self::Followers | Self::NewFollower)
     }
 }
 
@@ -59,8 +73,8 @@ struct Wait {
     started_at: Duration,
     /// The end of the history at `started_at`.
     last_lsn: Lsn,
-    /// The primary at `started_at`.
-    primary: Option<NodeStatus>,
+    /// The primary that acknowledges alone, if there was one at `started_at`.
+    asynchronous_primary: Option<NodeIndex>,
     lost_ids: BTreeSet<NodeId>,
     /// Whether the step for this wait was in effect or unanswered on some node at `started_at`.
     has_active_declaration: bool,
@@ -80,7 +94,7 @@ impl Waits {
         }
     }
 
-    /// Asserts the known waits, finds new ones, and declares the losses that are due.
+    /// Asserts the known waits, finds new ones, and takes the step that is due.
     pub fn poll_cluster(&mut self, cluster: &mut Cluster) -> Result {
         let now = cluster.world.get_time();
         if now < self.settled_at {
@@ -100,127 +114,107 @@ impl Waits {
                 cluster.describe_nodes()
             );
         }
-        for (kind, mut lost_ids) in cluster.list_required_waits() {
-            lost_ids.retain(|&node_id| is_step_advised(kind, node_id, &statuses));
-            if !lost_ids.is_empty() {
-                self.by_kind.entry(kind).or_insert_with(|| Wait {
-                    has_active_declaration: kind != WaitKind::Candidate
-                        && (lost_ids.iter())
-                            .any(|&id| cluster.declarations.may_take_effect(id, &cluster.machines)),
-                    started_at: now,
-                    last_lsn: cluster.world.model.get_last_entry().position.lsn,
-                    primary: cluster.find_primary().map(|index| statuses[index].clone()),
-                    lost_ids,
-                });
+        for (kind, lost_ids) in cluster.list_required_waits() {
+            let reports = statuses.iter().flat_map(|status| &status.wait);
+            if let Some(lost_ids) = find_reported_ids(kind, lost_ids, reports) {
+                (self.by_kind.entry(kind)).or_insert_with(|| Wait::new(kind, lost_ids, cluster));
             }
         }
-        let is_due = |(kind, wait): &(&WaitKind, &Wait)| {
-            let may_precede_timeout = match kind {
-                WaitKind::Candidate => false,
-                // A primary refuses a declaration while it logs another, which the operator repeats.
-                WaitKind::VoterChange => {
-                    (wait.lost_ids.iter()).all(|id| cluster.declarations.contains_node(id))
-                }
-                _ => true,
-            };
-            may_precede_timeout && now >= wait.started_at + DECLARATION_DELAY
-        };
+        let is_due = |(_, wait): &(&WaitKind, &Wait)| now >= wait.started_at + STEP_DELAY;
         if let Some((&kind, _)) = self.by_kind.iter().find(is_due) {
-            self.declare_losses(cluster, kind);
+            self.end_wait(cluster, kind);
         }
         Ok(())
     }
 
-    /// Runs `member remove --lost` for the nodes of the wait `kind`. Returns whether there is one.
-    pub fn declare_losses(&mut self, cluster: &mut Cluster, kind: WaitKind) -> bool {
-        let Some(lost_ids) = self.end_wait(cluster, kind) else {
-            return false;
+    /// Takes the step for the wait `kind`, unless its precondition no longer holds or no declaration
+    /// may be repeated.
+    fn end_wait(&mut self, cluster: &mut Cluster, kind: WaitKind) {
+        let wait = self.by_kind.remove(&kind).expect("the wait is due");
+        let Some(required_ids) = cluster.list_required_waits().remove(&kind) else {
+            return;
         };
-        for node_id in lost_ids {
-            (cluster.declarations).submit_commands(node_id, &cluster.machines, &mut cluster.world);
-        }
-        true
-    }
-
-    /// Records that the operator takes the step for the wait `kind`, and returns its lost nodes.
-    /// Returns `None` without such a wait, if its precondition no longer holds, or if no
-    /// declaration may be repeated.
-    pub fn end_wait(&mut self, cluster: &mut Cluster, kind: WaitKind) -> Option<BTreeSet<NodeId>> {
-        let wait = self.by_kind.remove(&kind)?;
-        let mut lost_ids = &wait.lost_ids & cluster.list_required_waits().get(&kind)?;
-        let (declarations, machines) = (&mut cluster.declarations, &cluster.machines);
-        let is_declaration = kind != WaitKind::Candidate;
-        if is_declaration {
+        let (mut lost_ids, mut name) = (&wait.lost_ids & &required_ids, kind.get_event_name());
+        if kind.is_ended_by_declaration() {
+            let (declarations, machines) = (&mut cluster.declarations, &cluster.machines);
             lost_ids.retain(|&id| !declarations.list_recipients(id, machines).is_empty());
+            if lost_ids.is_empty() {
+                return;
+            }
+            if lost_ids.iter().all(|id| declarations.contains_node(id)) {
+                name = "declarations repeated";
+            }
+            for &node_id in &lost_ids {
+                declarations.submit_commands(node_id, machines, &mut cluster.world);
+            }
+        } else {
+            cluster.force_promotion();
         }
-        if lost_ids.is_empty() {
-            return None;
-        }
-        let is_repeated =
-            is_declaration && lost_ids.iter().all(|id| declarations.contains_node(id));
-        let name = match is_repeated {
-            true => "declarations repeated",
-            false => kind.get_event_name(),
-        };
+        cluster.world.has_override = true;
         (cluster.world).record_event(name, format_args!("{lost_ids:?}"));
         *self = Self::new(cluster.world.get_time());
-        Some(lost_ids)
     }
 }
 
+/// Returns those of `lost_ids` that `reports` name for a wait of `kind`, or `None` if none reports it.
+fn find_reported_ids<'a>(
+    kind: WaitKind,
+    mut lost_ids: BTreeSet<NodeId>,
+    reports: impl Iterator<Item = &'a WaitStatus> + Clone,
+) -> Option<BTreeSet<NodeId>> {
+    let mut reports = reports.filter(|report| report.reason == kind.get_reason());
+    if lost_ids.is_empty() {
+        return reports.next().map(|_| lost_ids);
+    }
+    let peers = reports.flat_map(|report| &report.nodes);
+    lost_ids.retain(|&node_id| peers.clone().any(|peer| peer.node_id == node_id));
+    (!lost_ids.is_empty()).then_some(lost_ids)
+}
+
 impl Cluster {
-    /// Checks, before a forced promotion, that no commit was acknowledged within `duration`, and
-    /// that a node advises it. Followers of an asynchronous primary must do so only if that has no
-    /// database.
-    pub(crate) fn check_override_wait(&self, duration: Duration) -> Result {
-        let [earlier_lsn, lsn] = [self.world.get_time() - duration, Duration::MAX]
-            .map(|time| self.world.model.get_acknowledged_lsn(time));
-        let statuses: Vec<_> = (self.machines.iter().filter_map(Machine::get_status)).collect();
-        let is_advised = (statuses.iter().flat_map(|status| &status.progress))
-            .any(|progress| progress.contains("promote --accept-data-loss"));
-        let is_synchronous = (statuses.iter().flat_map(|status| &status.membership))
-            .all(|membership| membership.is_synchronous());
-        ensure!(
-            earlier_lsn == lsn && (is_advised || !(is_synchronous || self.has_empty_primary())),
-            RequiredWait,
-            "the cluster needs a forced promotion, but commits or does not advise it; {}",
-            self.describe_nodes()
-        );
-        Ok(())
+    /// Promotes the most advanced node with all overrides. No fault destroys the only copy of a
+    /// commit, so the history must still only grow.
+    fn force_promotion(&mut self) {
+        let options = PromoteOptions {
+            accepts_data_loss: true,
+            ignores_majority: true,
+        };
+        let get_log_rank = |&index: &NodeIndex| self.machines[index].describe_member()?.log;
+        let index = (0..self.machines.len()).max_by_key(get_log_rank);
+        self.submit_command(index.expect("a node exists"), AdminCommand::Promote(options));
     }
 }
 
 impl Wait {
+    fn new(kind: WaitKind, lost_ids: BTreeSet<NodeId>, cluster: &mut Cluster) -> Self {
+        let is_asynchronous = |machine: &Machine| {
+            (machine.get_node().and_then(|node| node.get_writable().ok()))
+                .is_some_and(|database| !database.is_synchronous())
+        };
+        let (declarations, machines) = (&mut cluster.declarations, &cluster.machines);
+        Self {
+            has_active_declaration: kind.is_ended_by_declaration()
+                && (lost_ids.iter()).any(|&id| declarations.may_take_effect(id, machines)),
+            started_at: cluster.world.get_time(),
+            last_lsn: cluster.world.model.get_last_entry().position.lsn,
+            asynchronous_primary: machines.iter().position(is_asynchronous),
+            lost_ids,
+        }
+    }
+
     /// Returns whether the cluster has done nothing that a wait of `kind` forbids.
     fn is_kept(&self, kind: WaitKind, cluster: &Cluster, statuses: &[NodeStatus]) -> bool {
         let has_new_frames = cluster.world.model.get_last_entry().position.lsn > self.last_lsn;
-        let mut primaries = statuses.iter().filter(|it| it.role == Role::Primary);
-        match (kind, &self.primary) {
+        match (kind, self.asynchronous_primary) {
             // The connection of a destroyed follower can stay open until its timeout.
-            (WaitKind::NewFollower, _) => (primaries.flat_map(|status| &status.followers))
+            (WaitKind::NewFollower, Some(index)) => (statuses[index].followers.iter())
                 .all(|follower| self.lost_ids.contains(&follower.peer.node_id)),
-            (WaitKind::VoterChange, Some(initial)) => primaries.all(|status| {
-                list_voter_ids(status) == list_voter_ids(initial)
-                    && status.lag >= cluster.world.get_time() - self.started_at
-            }),
+            (WaitKind::Voters, Some(index)) => {
+                statuses[index].lag >= cluster.world.get_time() - self.started_at
+            }
             _ => !has_new_frames,
         }
     }
-}
-
-fn list_voter_ids(status: &NodeStatus) -> Vec<NodeId> {
-    let voters = status.membership.iter().flat_map(|it| &it.voters);
-    voters.map(|peer| peer.node_id).collect()
-}
-
-/// Returns whether one of `statuses` advises the step that ends a wait of `kind` for `node_id`.
-fn is_step_advised(kind: WaitKind, node_id: NodeId, statuses: &[NodeStatus]) -> bool {
-    let messages = (statuses.iter()).flat_map(|status| [&status.progress, &status.last_error]);
-    messages.flatten().any(|message| match kind {
-        WaitKind::Candidate => message.contains(LOST_CANDIDATE_ADVICE),
-        _ => (message.split_once("member remove --lost"))
-            .is_some_and(|(_, advice)| advice.contains(&node_id.to_string())),
-    })
 }
 
 #[cfg(test)]
