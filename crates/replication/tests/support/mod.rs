@@ -21,6 +21,7 @@ pub fn create_options(address: &str, follow: Option<&str>) -> NodeOptions {
         data_directory: DATA_DIRECTORY.into(),
         advertise_address: address.to_owned(),
         follow: follow.map(str::to_owned),
+        sync_follower_count: follow.is_none().then_some(0),
         database: DatabaseOptions {
             memory_limit_bytes: 256 << 20,
             log_retention_bytes: 0,
@@ -49,7 +50,7 @@ pub fn submit_command(database: &Database, command: &str) -> PendingOutcomes {
     let catalog = Arc::clone(database.get_view().get_schema());
     let mut batch = CommitBatch::default();
     match Command::parse(parser.get_arguments(&request)).unwrap() {
-        Command::CreateTable(definition) => batch.add_create_table(definition),
+        Command::ChangeSchema(command) => batch.add_schema_command(command),
         Command::Commit { id, operations, .. } => batch.add_commit(&catalog, id, operations),
         Command::BeginImport => return database.submit(WriteRequest::BeginImport),
         Command::AddImportPart {

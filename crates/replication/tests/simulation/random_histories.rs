@@ -1,0 +1,280 @@
+//! Random faults and commands that can discard commits, which the model of `waybill-simulation` does
+//! not allow. The cluster's history checks the invariants.
+//!
+//! `WAYBILL_SEEDS=FIRST..END` selects other seeds, and `WAYBILL_TRACE=1` prints each step.
+
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use waybill_cluster_driver::Invariant;
+use waybill_faultfs::FaultFileSystem;
+use waybill_replication::{AdminCommand, Role, State, WaitReason};
+
+use crate::cluster::{Cluster, PRIMARY};
+use crate::failover::{FORCE_PROMOTE, PROMOTE, PROMOTE_WITHOUT_MAJORITY, has_same_data};
+use crate::support::{format_put, submit_command};
+
+const MAX_NODE_COUNT: usize = 6;
+
+/// What can happen to disks, besides crashes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum DiskFaults {
+    /// One node returns to earlier states of its disk.
+    Rollbacks,
+    /// A second process starts on an earlier state of one disk.
+    Clone,
+    /// Disks are emptied, and the operator uses each override at any time.
+    Overrides,
+}
+
+struct Run {
+    cluster: Cluster,
+    random: StdRng,
+    disk_faults: DiskFaults,
+    /// The node whose disk is rolled back or cloned.
+    target: usize,
+    /// The earlier states of its present disk, oldest first.
+    snapshots: Vec<FaultFileSystem>,
+    has_clone: bool,
+    has_asynchronous_commits: bool,
+    commit_count: usize,
+}
+
+impl Run {
+    fn new(seed: u64, disk_faults: DiskFaults) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let sync_follower_count = *[None, Some(0), Some(1), Some(2)].choose(&mut random).unwrap();
+        let mut cluster = Cluster::new_with_sync_follower_count(sync_follower_count.filter(|&k| k == 0));
+        for _ in 0..random.random_range(sync_follower_count.unwrap_or(0).max(1)..5) {
+            cluster.add_follower(PRIMARY);
+        }
+        if let Some(count) = sync_follower_count {
+            cluster.set_sync_follower_count(count);
+        }
+        cluster.run_for(Duration::from_secs(1));
+        let target = random.random_range(0..2 * cluster.machines.len());
+        let target = target.saturating_sub(cluster.machines.len());
+        Self {
+            snapshots: vec![cluster.machines[target].disk.clone_disk()],
+            cluster,
+            random,
+            disk_faults,
+            target,
+            has_clone: false,
+            has_asynchronous_commits: false,
+            commit_count: 0,
+        }
+    }
+
+    fn run_step(&mut self) {
+        let cluster = &mut self.cluster;
+        let node_count = cluster.machines.len();
+        let [index, other] = [(); 2].map(|()| self.random.random_range(0..node_count));
+        let address = cluster.machines[other].options.advertise_address.clone();
+        let choice = self.random.random_range(0..24);
+        if std::env::var_os("WAYBILL_TRACE").is_some() {
+            println!("{}\nchoice={choice} index={index} other={other}", cluster.describe_nodes());
+        }
+        match choice {
+            0 if node_count < MAX_NODE_COUNT => {
+                let disk = FaultFileSystem::with_seed(self.random.random());
+                let index = cluster.add_machine(disk, Some(other));
+                cluster.machines[index].options.declines_vote = self.random.random_ratio(1, 3);
+                cluster.start_node(index).unwrap();
+            }
+            0..3 => cluster.crash_node(index),
+            3..7 => cluster.restart_node(index, None),
+            7..9 => cluster.set_reachable(index, false),
+            9 => cluster.machines[index].link.is_silent = true,
+            10 => cluster.machines[index].is_frozen = true,
+            11..14 => self.repair_machine(index),
+            14 => (0..node_count).for_each(|index| self.repair_machine(index)),
+            15 | 16 => self.submit_command(index, PROMOTE),
+            17 => self.submit_to_primaries(AdminCommand::RemoveVoter(address)),
+            18 => self.submit_to_primaries(AdminCommand::AddVoter(address)),
+            19 => self.submit_to_primaries(AdminCommand::SetSyncFollowerCount(index % 3)),
+            _ => self.inject_disk_fault(index, other),
+        }
+        // Short times end in the middle of an election or a change.
+        let tick_count = [1, 2, 3, 4, 6, 10, 30, 100, 300, 600].choose(&mut self.random);
+        for tick_index in 0..*tick_count.unwrap() {
+            if tick_index % 20 == 0 {
+                self.commit_rows();
+            }
+            self.cluster.run_tick();
+        }
+        self.commit_rows();
+        (self.snapshots).push(self.cluster.machines[self.target].disk.clone_disk());
+    }
+
+    fn inject_disk_fault(&mut self, index: usize, other: usize) {
+        let (cluster, random) = (&mut self.cluster, &mut self.random);
+        self.snapshots.truncate(random.random_range(1..=self.snapshots.len()));
+        let snapshot = self.snapshots.last().unwrap().clone_disk();
+        match self.disk_faults {
+            DiskFaults::Rollbacks => cluster.restart_node(self.target, Some(snapshot)),
+            DiskFaults::Clone if self.has_clone => {}
+            DiskFaults::Clone => {
+                let clone = cluster.add_machine(snapshot, None);
+                cluster.machines[clone].options.follow =
+                    cluster.machines[self.target].options.follow.clone();
+                cluster.start_node(clone).unwrap();
+                self.has_clone = true;
+            }
+            DiskFaults::Overrides => match random.random_range(0..6) {
+                0 if index != other => self.empty_disk(index, other),
+                0 | 1 => self.submit_command(index, FORCE_PROMOTE),
+                2 => self.submit_command(index, PROMOTE_WITHOUT_MAJORITY),
+                3 => cluster.restart_trusted_node(index),
+                _ => self.submit_command(index, AdminCommand::RemoveLostNode(other.to_string())),
+            },
+        }
+    }
+
+    /// Keeps the last database, so that the cluster can recover.
+    fn empty_disk(&mut self, index: usize, upstream_index: usize) {
+        let upstream = self.cluster.machines[upstream_index].get_node();
+        if upstream.is_some_and(|node| node.get_readable().is_ok()) {
+            self.cluster.machines[index].options.follow = Some(upstream_index.to_string());
+            let disk = FaultFileSystem::with_seed(self.random.random());
+            self.cluster.restart_node(index, Some(disk));
+        }
+    }
+
+    fn repair_machine(&mut self, index: usize) {
+        let machine = &mut self.cluster.machines[index];
+        machine.is_frozen = false;
+        if machine.link.is_silent {
+            self.cluster.set_reachable(index, true);
+        }
+        if self.cluster.machines[index].process.is_none() {
+            self.cluster.start_node(index).unwrap();
+        }
+    }
+
+    fn submit_command(&self, index: usize, command: AdminCommand) {
+        if let Some(node) = self.cluster.machines[index].get_node() {
+            drop(node.submit_command(command));
+        }
+    }
+
+    fn submit_to_primaries(&self, command: AdminCommand) {
+        for machine in &self.cluster.machines {
+            if let Some(node) = machine.get_node().filter(|it| it.get_role() == Role::Primary) {
+                drop(node.submit_command(command.clone()));
+            }
+        }
+    }
+
+    /// Sends a commit to each node that accepts writes.
+    fn commit_rows(&mut self) {
+        for machine in (self.cluster.machines.iter()).filter(|machine| !machine.is_frozen) {
+            if let Some(database) = machine.get_node().and_then(|node| node.get_writable().ok()) {
+                self.commit_count += 1;
+                self.has_asynchronous_commits |= !database.is_synchronous();
+                let put = format_put(&self.commit_count.to_string(), 10);
+                drop(submit_command(&database, &format!("COMMIT - {put}")));
+            }
+        }
+    }
+
+    /// Ends all faults. The cluster must then converge, by itself unless its disks have lost
+    /// commits or were declared lost.
+    fn recover_cluster(&mut self) {
+        let indexes = 0..self.cluster.machines.len();
+        indexes.clone().for_each(|index| self.repair_machine(index));
+        let allows_overrides = self.disk_faults == DiskFaults::Overrides || self.has_asynchronous_commits;
+        for _ in 0..12 {
+            self.cluster.run_for(Duration::from_secs(2));
+            if self.has_converged() {
+                return;
+            }
+            self.cluster.run_for(Duration::from_secs(10));
+            if allows_overrides {
+                self.follow_runbook();
+            }
+        }
+        panic!("the cluster does not converge: {}", self.cluster.describe_nodes());
+    }
+
+    fn has_converged(&self) -> bool {
+        let (cluster, indexes) = (&self.cluster, 0..self.cluster.machines.len());
+        let is_primary = |&index: &usize| cluster.get_node(index).get_writable().is_ok();
+        (indexes.clone().find(is_primary)).is_some_and(|primary| {
+            cluster.get_status(primary).wait.is_none()
+                && indexes.clone().all(|index| has_same_data(cluster, index, primary))
+        })
+    }
+
+    /// Takes the documented step for the first node that reports a wait which does not end by itself.
+    fn follow_runbook(&mut self) {
+        let indexes = 0..self.cluster.machines.len();
+        let get_log = |&index: &usize| self.cluster.describe_member(index).log;
+        let newest_index = indexes.clone().max_by_key(get_log).unwrap();
+        for index in indexes {
+            let status = self.cluster.get_status(index);
+            if status.state == State::Halted && index != newest_index {
+                // The node has commits that the others have given up, so its directory is moved away.
+                self.cluster.machines[index].options.follow = Some(newest_index.to_string());
+                let disk = FaultFileSystem::with_seed(self.random.random());
+                return self.cluster.restart_node(index, Some(disk));
+            }
+            let Some(wait) = status.wait else {
+                continue;
+            };
+            let command = match wait.reason {
+                WaitReason::SyncFollowers => AdminCommand::SetSyncFollowerCount(0),
+                WaitReason::Followers => AdminCommand::RemoveLostNode(wait.nodes[0].node_id.to_string()),
+                WaitReason::Voters
+                | WaitReason::LastPrimary
+                | WaitReason::ForcedPromotion
+                | WaitReason::ForkedHistory => return self.submit_command(newest_index, PROMOTE_WITHOUT_MAJORITY),
+                _ => continue,
+            };
+            return (0..self.cluster.machines.len()).for_each(|it| self.submit_command(it, command.clone()));
+        }
+    }
+}
+
+fn check_seed(seed: u64, disk_faults: DiskFaults) {
+    let mut run = Run::new(seed, disk_faults);
+    for _ in 0..run.random.random_range(4..32) {
+        run.run_step();
+    }
+    run.recover_cluster();
+    if run.has_asynchronous_commits && disk_faults != DiskFaults::Overrides {
+        run.cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
+    }
+}
+
+fn check_seeds(disk_faults: DiskFaults) {
+    let parse_range = |text: String| -> Range<u64> {
+        let (first, end) = text.split_once("..").expect("WAYBILL_SEEDS is FIRST..END");
+        first.parse().unwrap()..end.parse().unwrap()
+    };
+    let seeds = std::env::var("WAYBILL_SEEDS").map_or(0..100, parse_range);
+    let has_failed = |&seed: &u64| {
+        let result = catch_unwind(AssertUnwindSafe(|| check_seed(seed, disk_faults)));
+        result.inspect_err(|_| eprintln!("{disk_faults:?} seed {seed} has failed")).is_err()
+    };
+    assert_eq!(Vec::from_iter(seeds.filter(has_failed)), []);
+}
+
+#[test]
+fn rollbacks_of_one_disk_violate_no_invariant() {
+    check_seeds(DiskFaults::Rollbacks);
+}
+
+#[test]
+fn clone_of_one_disk_violates_no_invariant() {
+    check_seeds(DiskFaults::Clone);
+}
+
+#[test]
+fn overrides_at_any_time_violate_no_invariant() {
+    check_seeds(DiskFaults::Overrides);
+}
