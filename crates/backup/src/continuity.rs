@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use tokio::time::timeout;
 use waybill_client::{Connection, Connector};
-use waybill_engine::{CheckpointPin, Epoch, STORE_DIRECTORY_NAME, get_epoch_id};
+use waybill_engine::{CheckpointPin, Epoch, STORE_DIRECTORY_NAME, get_epoch_id, list_jumps};
 use waybill_replication::protocol::CopyRequest;
 use waybill_replication::{CopyEvent, CopyStream, OfferedCheckpoint};
 use waybill_wal::{DatabaseId, Lsn};
@@ -69,9 +69,11 @@ pub async fn check_continuity(
 /// Checks that the history of `offered` has no LSN jump above `lsn`. Only the database id tells the
 /// jump of a promotion from that of a restore, which is always in the restored node's checkpoint.
 pub fn reject_later_jump(lsn: Lsn, offered: &OfferedCheckpoint) -> Result<()> {
-    let has_jump = |epoch: &Epoch| epoch.first_lsn > lsn.max(epoch.previous_lsn + 1);
     let (_, epochs) = read_epochs(offered)?;
-    ensure!(!epochs.iter().any(has_jump), HistoryConflict(lsn));
+    ensure!(
+        list_jumps(&epochs).all(|epoch| epoch.first_lsn <= lsn),
+        HistoryConflict(lsn)
+    );
     Ok(())
 }
 

@@ -108,7 +108,7 @@ impl Health {
         };
         let mut streaming_count = 0;
         let mut missing_addresses = Vec::new();
-        for Peer { node_id, address } in &membership.voters {
+        for Peer { node_id, address } in membership.current.list_peers() {
             let mut followers = status.followers.iter();
             match followers.find(|follower| follower.peer.node_id == *node_id) {
                 _ if *node_id == status.node_id => {}
@@ -121,7 +121,12 @@ impl Health {
                 }
             }
         }
-        let required_count = membership.sync_follower_count;
+        let voters = &membership.current;
+        // With the primary, they must also be a majority.
+        let required_count = match voters.sync_follower_count {
+            0 => 0,
+            count => count.max(voters.voters.len() / 2),
+        };
         if streaming_count < required_count {
             let reason = format!(
                 "commits are blocked: {streaming_count} of the {required_count} required synchronous \

@@ -130,6 +130,7 @@ impl ServeOptions {
                 .unwrap_or_else(|| bound_address.to_string()),
             follow: self.follow.clone(),
             sync_follower_count: self.sync_followers.map(usize::from),
+            zone: None,
             declines_vote: self.no_vote,
             allow_stale_reads: self.allow_stale_reads,
             trust_copied_directory: self.trust_copied_directory,

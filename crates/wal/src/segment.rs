@@ -153,8 +153,6 @@ pub(crate) struct Location {
 pub(crate) struct Segment {
     pub path: PathBuf,
     pub header: SegmentHeader,
-    /// Whether the file had format version 1 or 2 when the log was opened.
-    pub is_legacy: bool,
     /// The total length of the earlier segments since the log was opened. Byte distances between
     /// frames are differences of `base_offset + offset`.
     pub base_offset: u64,
@@ -173,7 +171,6 @@ impl Segment {
         Self {
             path,
             header,
-            is_legacy: false,
             base_offset,
             file_identity: Mutex::default(),
             index: Mutex::new(vec![start]),
@@ -201,7 +198,6 @@ impl Segment {
             let length = file.get_length().context("access", &path)?;
             let file_identity = file_system.get_file_identity(&path);
             segments.push(Self {
-                is_legacy: version < 3,
                 file_identity: file_identity.context("access", &path)?.into(),
                 ..Self::new(path, header, base_offset)
             });

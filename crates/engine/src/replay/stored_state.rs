@@ -11,6 +11,7 @@ use super::{CheckpointMetadata, CommitIdExpiry, Epoch, ReplayState};
 use crate::LoggedMembership;
 use crate::catalog::{Catalog, PostcardCatalog, StoredCatalog};
 use crate::format::FormatError;
+use crate::membership::LegacyMembership;
 
 /// The postcard layout begins with an LSN as a varint, which is shorter than this.
 const MAGIC: [u8; 8] = [0xff; 8];
@@ -70,7 +71,7 @@ struct PostcardMetadata {
     commit_lsn: Lsn,
     catalog: PostcardCatalog,
     epochs: Vec<Epoch>,
-    membership: Option<LoggedMembership>,
+    membership: Option<(Lsn, LegacyMembership)>,
     commit_ids: CommitIdExpiry,
     open_imports: Vec<Lsn>,
     replay_after: LogPosition,
@@ -126,20 +127,24 @@ impl CheckpointMetadata {
     }
 
     fn decode_postcard(bytes: &[u8]) -> Result<Self, FormatError> {
-        let (mut stored, rest): (PostcardMetadata, _) = postcard::take_from_bytes(bytes)?;
+        let (stored, rest): (PostcardMetadata, _) = postcard::take_from_bytes(bytes)?;
         let ((commit_times, patched_tables), rest): ((_, BTreeSet<_>), _) = match rest {
             [] => Default::default(),
             rest => postcard::take_from_bytes(rest)?,
         };
-        if let Some(logged) = &mut stored.membership {
-            logged.membership.decode_process_ids(rest)?;
-        }
+        let membership = match stored.membership {
+            Some((lsn, legacy)) => Some(LoggedMembership {
+                lsn,
+                membership: legacy.convert(rest)?,
+            }),
+            None => None,
+        };
         let state = ReplayState {
             position: stored.position,
             commit_lsn: stored.commit_lsn,
             catalog: stored.catalog.into_catalog(&patched_tables)?.into(),
             epochs: stored.epochs,
-            membership: stored.membership,
+            membership,
             commit_ids: stored.commit_ids,
             commit_times,
         };
