@@ -5,6 +5,7 @@
 //! random faults, and the directed tests of `waybill-replication` run them in a fixed order.
 
 mod clock;
+mod description;
 mod history;
 mod network;
 mod node_driver;

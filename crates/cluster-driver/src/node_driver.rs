@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use waybill_engine::Clock;
-use waybill_replication::protocol::Message;
 use waybill_replication::{
     Call, NodeError, NodeOptions, NodeState, NodeStatus, SeedJob, SeedJobResult, Sender,
     SenderStep, StageDriver, Supervisor, SupervisorStep,
@@ -23,8 +22,6 @@ pub struct NodeDriver {
     pub node: Arc<NodeState>,
     /// The time after which a call without an answer fails.
     pub call_timeout: Duration,
-    /// Changes each answer to a call before the supervisor gets it.
-    pub edit_answer: fn(&mut Message),
     index: NodeIndex,
     clock: Arc<NodeClock>,
     /// `None` before recovery.
@@ -61,7 +58,6 @@ impl NodeDriver {
         Ok(Self {
             node,
             call_timeout: Duration::MAX,
-            edit_answer: |_| {},
             index,
             clock,
             supervisor: None,
@@ -195,9 +191,6 @@ impl NodeDriver {
                 .transpose();
             if now.saturating_sub(*start_time) >= self.call_timeout {
                 result.get_or_insert(Err(io::ErrorKind::TimedOut.into()));
-            }
-            if let Some(Ok(answer)) = &mut result {
-                (self.edit_answer)(answer);
             }
             (result.map(|result| supervisor.finish_call(now, call.id, result))).is_none()
         });

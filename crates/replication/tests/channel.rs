@@ -4,12 +4,10 @@ use bytes::{Buf, BufMut, Bytes};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use waybill_replication::protocol::{
-    Channel, CloseReason, DecodeError, Heartbeat, Mark, Message, OutputQueue, PROTOCOL_VERSIONS,
+    Channel, CloseReason, DecodeError, Heartbeat, Mark, Message, OutputQueue, PROTOCOL_VERSION,
     Timestamp,
 };
 use xxhash_rust::xxh3::xxh3_64;
-
-const PROTOCOL_VERSION: u32 = *PROTOCOL_VERSIONS.end();
 
 fn generate_message() -> impl Strategy<Value = Message> {
     prop_oneof![

@@ -40,6 +40,7 @@ fn create_history(epoch: Option<(u64, u64)>, lsn: Lsn, has_same_checksum: bool) 
             checksum: if has_same_checksum { lsn } else { !lsn },
         },
         epoch: epoch.map(|(id, term)| EpochIdentity { id, term }),
+        committed: None,
     }
 }
 
@@ -52,6 +53,7 @@ fn describe_decision(role: Role, follower: Option<&History>) -> String {
         database_id: DatabaseId(1),
         term: 2,
         epochs: &EPOCHS,
+        accepted_loss_term: 2,
         start_lsn: START_LSN,
         durable_lsn: DURABLE_LSN,
         retained_position: is_retained.then_some(LogPosition { lsn, checksum: lsn }),
@@ -70,7 +72,7 @@ fn describe_decision(role: Role, follower: Option<&History>) -> String {
             let name = match reason {
                 CloseReason::Foreign { .. } => "foreign",
                 CloseReason::Forked { .. } => "forked",
-                CloseReason::Diverged { epochs } if epochs == EPOCHS => "diverged",
+                CloseReason::Diverged { epochs, .. } if epochs == EPOCHS => "diverged",
                 CloseReason::Ahead { .. } => "ahead",
                 CloseReason::StaleTerm { .. } => "stale",
                 reason => panic!("{reason:?} is not a handshake verdict"),

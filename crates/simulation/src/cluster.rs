@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use waybill_engine::{Database, Membership, Peer, compute_digest};
+use waybill_engine::{Database, compute_digest};
 use waybill_replication::State;
 
 use crate::lost_nodes::MemberAges;
@@ -230,41 +230,9 @@ impl Cluster {
             self.world.model.get_last_entry().position
         );
         for machine in &self.machines {
-            description += &format!("\n  node {}: {:?}", machine.index, machine.progress);
-            let Some(status) = machine.get_status() else {
-                continue;
-            };
-            description += &format!(
-                "\n    {} {:?} {:?}, term {}, log {:?}, upstream {:?}, error {:?}, wait {:?}",
-                status.node_id,
-                status.role,
-                status.state,
-                status.term,
-                machine.describe_member().and_then(|state| state.log),
-                status.upstream_address,
-                status.last_error,
-                status.wait.map(|wait| (wait.reason, wait.message)),
-            );
-            if let Some(membership) = status.membership {
-                description += &format!("\n    {}", describe_membership(&membership));
-            }
+            let process = machine.describe_process().unwrap_or("stopped".into());
+            description += &format!("\n  node {}: {process}", machine.index);
         }
         description
     }
-}
-
-fn describe_membership(membership: &Membership) -> String {
-    let format_peers = |peers: &mut dyn Iterator<Item = &Peer>| {
-        Vec::from_iter(peers.map(|peer| format!("{}={}", peer.address, peer.node_id))).join(" ")
-    };
-    let sets = membership.list_voter_sets().map(|set| {
-        let voters = format_peers(&mut set.list_peers());
-        format!("k={} [{voters}]", set.sync_follower_count)
-    });
-    format!(
-        "primary {}, {}, followers [{}]",
-        membership.primary_id,
-        Vec::from_iter(sets).join(" after "),
-        format_peers(&mut membership.followers.iter())
-    )
 }

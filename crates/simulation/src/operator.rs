@@ -119,7 +119,10 @@ impl Cluster {
         let statuses = self.machines.iter().map(Machine::get_status);
         let statuses: Vec<_> = statuses.collect::<Option<_>>()?;
         let primary_index = self.find_primary()?;
-        let (primary, logged) = (&statuses[primary_index], self.get_database(primary_index)?.get_membership()?);
+        let (primary, logged) = (
+            &statuses[primary_index],
+            self.get_database(primary_index)?.get_membership()?,
+        );
         let membership = &logged.membership;
         let is_current = |status: &NodeStatus| {
             (status.state, status.term) == (State::Serving, primary.term)

@@ -103,7 +103,10 @@ impl Settings {
             upstreams,
             address_generation: 0,
             shared_address: None,
-            has_failover: false, sync_follower_count: Some(0), zone_count: 0, declining_index: None,
+            has_failover: false,
+            sync_follower_count: Some(0),
+            zone_count: 0,
+            declining_index: None,
             database,
             client_count: choose_size(1..6) as usize,
             importer_count: choose_size(0..4) as usize,
@@ -267,7 +270,9 @@ impl Settings {
             follow: self.upstreams[index].map(|upstream| self.format_address(upstream)),
             sync_follower_count: self.sync_follower_count,
             declines_vote: self.declines_vote(index),
-            zone: index.checked_rem(self.zone_count).map(|zone| zone.to_string()),
+            zone: index
+                .checked_rem(self.zone_count)
+                .map(|zone| zone.to_string()),
             allow_stale_reads: self.allows_stale_reads,
             database: self.database.clone(),
             // About a tenth of the defaults, so that a run spends few steps on waiting.

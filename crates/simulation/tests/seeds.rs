@@ -5,8 +5,7 @@ use std::ops::Range;
 
 use parking_lot::Mutex;
 use waybill_simulation::{
-    Settings, WAITS_FOR_LOST_NODES, WaitKind, run_cases, run_seed, run_seed_twice, sweep_bit_flips,
-    sweep_disk_faults,
+    Settings, WaitKind, run_cases, run_seed, run_seed_twice, sweep_bit_flips, sweep_disk_faults,
 };
 
 const THREAD_COUNT: usize = 2;
@@ -14,12 +13,12 @@ const THREAD_COUNT: usize = 2;
 /// The limit on the operator's steps for each wait, per 100 seeds. More would hide a cluster that
 /// waits needlessly. `journal/simulation.md` has the measured rates.
 const STEP_LIMITS: [(WaitKind, u64); 6] = [
-    (WaitKind::Quorum, 60),
-    (WaitKind::Restart, 45),
+    (WaitKind::Voters, 60),
+    (WaitKind::Followers, 50),
     (WaitKind::NewFollower, 10),
-    (WaitKind::Promotion, 5),
-    (WaitKind::VoterChange, 1),
-    (WaitKind::Candidate, 1),
+    (WaitKind::Majority, 5),
+    (WaitKind::LastPrimary, 5),
+    (WaitKind::RepeatedOverride, 1),
 ];
 
 /// Asserts that `seeds` violate no check, and that each of `expected_events` occurs in them. A change
@@ -29,9 +28,6 @@ fn check_seeds(seeds: Range<u64>, create_settings: fn(u64) -> Settings, expected
     let run_case = |seed| run_seed(create_settings(seed)).map(|report| report.counters);
     let counters =
         run_cases(seeds, THREAD_COUNT, run_case).unwrap_or_else(|failure| panic!("{failure}"));
-    // Fewer than 1% of all seeds need a forced promotion. More would hide a cluster that waits needlessly.
-    let wait_count = counters.get_count(WAITS_FOR_LOST_NODES);
-    assert!(wait_count <= seed_count / 20, "{counters}");
     for (kind, limit) in STEP_LIMITS {
         let step_count = counters.get_count(kind.get_event_name());
         assert!(

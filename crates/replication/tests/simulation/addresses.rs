@@ -39,12 +39,12 @@ fn wait_for_direct_followers(cluster: &mut Cluster, indexes: &[usize]) -> usize 
     let primary = cluster.wait_for_primary();
     cluster.wait_until(|cluster| {
         let status = cluster.get_status(primary);
-        let voters = status.membership.unwrap().voters;
+        let voters = status.membership.unwrap().current.voters;
         status.followers.len() == indexes.len() - 1
             && indexes.iter().all(|&index| {
                 let address = &cluster.machines[index].options.advertise_address;
                 has_same_data(cluster, index, primary)
-                    && voters.iter().any(|voter| voter.address == *address)
+                    && voters.iter().any(|voter| voter.peer.address == *address)
             })
     });
     primary
@@ -162,7 +162,13 @@ fn old_copy_of_a_follower_that_knows_no_peer_follows_the_primary_of_its_own_term
     cluster.wait_until(|cluster| cluster.get_status(PRIMARY).term == 2);
     let copy = cluster.machines[PRIMARY].disk.copy_disk();
     assert_eq!(
-        cluster.get_status(PRIMARY).membership.unwrap().voters.len(),
+        cluster
+            .get_status(PRIMARY)
+            .membership
+            .unwrap()
+            .current
+            .voters
+            .len(),
         1
     );
     let indexes = [PRIMARY, successor];
@@ -181,8 +187,13 @@ fn voter_that_moves_behind_a_relay_is_logged_at_its_new_address() {
     (options.advertise_address, options.follow) = (format_new_address(2), Some("1".to_owned()));
     cluster.restart_node(2, None);
     cluster.wait_until(|cluster| {
-        let voters = cluster.get_status(PRIMARY).membership.unwrap().voters;
-        voters.iter().any(|voter| voter.address == "new-2")
+        let voters = cluster
+            .get_status(PRIMARY)
+            .membership
+            .unwrap()
+            .current
+            .voters;
+        voters.iter().any(|voter| voter.peer.address == "new-2")
     });
 }
 

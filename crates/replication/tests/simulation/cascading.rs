@@ -166,11 +166,11 @@ fn member_without_a_database_records_its_emptied_relay() {
     cluster.machines[leaf].link.bytes_per_tick = Some(0);
     cluster.run_for(Duration::from_secs(1));
     assert!(cluster.get_node(leaf).get_database().is_none());
-    let state = cluster.get_node(PRIMARY).describe_member(Duration::ZERO);
     assert!(
-        state
-            .followers
-            .is_announced(cluster.get_status(leaf).node_id)
+        cluster
+            .describe_member(PRIMARY)
+            .members
+            .contains(cluster.get_status(leaf).node_id)
     );
     cluster.restart_node(relay, Some(FaultFileSystem::with_seed(7)));
     cluster.machines[leaf].link.bytes_per_tick = None;

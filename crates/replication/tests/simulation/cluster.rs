@@ -9,9 +9,9 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use waybill_cluster_driver::{History, Invariant, Network, NodeDriver, VirtualTime};
-use waybill_engine::{Database, Outcome};
+use waybill_engine::{Database, Membership, Outcome};
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::protocol::{Action, Channel, MemberState, Message, PROTOCOL_VERSIONS};
+use waybill_replication::protocol::{Action, Channel, MemberState, Message};
 use waybill_replication::{
     AdminCommand, AdminResult, NodeError, NodeId, NodeState, NodeStatus, Peer, Sender, SenderStep,
     State, initialize_node_with_ids,
@@ -48,7 +48,12 @@ impl Drop for Cluster {
         let violations = (self.history.list_violations())
             .filter(|violation| !self.permitted_violations.contains(&violation.invariant));
         let messages = Vec::from_iter(violations.map(|violation| violation.to_string()));
-        assert!(messages.is_empty(), "{}", messages.join("\n"));
+        assert!(
+            messages.is_empty(),
+            "{}{}",
+            messages.join("\n"),
+            self.describe_nodes()
+        );
     }
 }
 
@@ -64,6 +69,11 @@ pub fn create_primary_disk(database_id: u128) -> FaultFileSystem {
 impl Cluster {
     /// Starts a primary with one table. A machine's address is its index.
     pub fn new() -> Self {
+        Self::new_with_sync_follower_count(Some(0))
+    }
+
+    /// As [`Self::new`], with `--sync-followers` 0 or without that flag.
+    pub fn new_with_sync_follower_count(count: Option<usize>) -> Self {
         let time = VirtualTime::default();
         let mut cluster = Self {
             machines: Vec::new(),
@@ -74,6 +84,7 @@ impl Cluster {
             start_count: 0,
         };
         cluster.add_machine(create_primary_disk(1), None);
+        cluster.machines[PRIMARY].options.sync_follower_count = count;
         cluster.start_node(PRIMARY).unwrap();
         cluster.wait_for_state(PRIMARY, State::Serving);
         cluster.execute_command(CREATE_TABLE);
@@ -186,10 +197,18 @@ impl Cluster {
     pub fn assert_node_waits(&mut self, index: usize, expected: &str) {
         for _ in 0..4000 {
             self.run_tick();
-            assert!(self.get_node(index).get_readable().is_err());
+            assert!(
+                self.get_node(index).get_readable().is_err(),
+                "node {index} serves: {}",
+                self.describe_nodes()
+            );
         }
         let progress = self.get_status(index).progress.unwrap();
-        assert!(progress.contains(expected), "{progress}");
+        assert!(
+            progress.contains(expected),
+            "no {expected:?} on node {index}: {}",
+            self.describe_nodes()
+        );
     }
 
     pub fn get_node(&self, index: usize) -> &NodeState {
@@ -203,6 +222,48 @@ impl Cluster {
     pub fn get_status(&self, index: usize) -> NodeStatus {
         self.get_node(index)
             .get_status(self.machines[index].get_time())
+    }
+
+    pub fn describe_member(&self, index: usize) -> MemberState {
+        (self.get_node(index)).describe_member(self.machines[index].get_time())
+    }
+
+    pub fn get_membership(&self, index: usize) -> Membership {
+        self.get_status(index).membership.unwrap()
+    }
+
+    /// Returns 2 while the log of the node ends within a change of voters, and otherwise 1.
+    pub fn count_voter_sets(&self, index: usize) -> usize {
+        self.get_membership(index).list_voter_sets().count()
+    }
+
+    /// Sets k with the operator's command, after which a restart keeps it.
+    pub fn set_sync_follower_count(&mut self, count: usize) {
+        self.machines[PRIMARY].options.sync_follower_count = None;
+        let command = AdminCommand::SetSyncFollowerCount(count);
+        self.run_admin_command(PRIMARY, command).unwrap();
+    }
+
+    pub fn describe_nodes(&self) -> String {
+        let describe_machine = |(index, machine): (usize, &Machine)| {
+            let faults = [
+                (machine.is_frozen, " frozen"),
+                (machine.link.is_silent, " silent"),
+                (!machine.is_listening, " not listening"),
+            ];
+            let faults =
+                String::from_iter(faults.map(|(is_set, name)| if is_set { name } else { "" }));
+            let process = machine.process.as_ref();
+            format!(
+                "\n  node {index}{faults}: {}",
+                process.map_or("stopped".into(), NodeDriver::describe_node)
+            )
+        };
+        self.machines
+            .iter()
+            .enumerate()
+            .map(describe_machine)
+            .collect()
     }
 
     pub fn get_last_error(&self, index: usize) -> String {
@@ -237,7 +298,6 @@ impl Cluster {
     pub fn call_node(&mut self, index: usize, sender: Peer, action: Action) -> MemberState {
         let mut caller = Channel::for_upstream();
         caller.output.push_message(&Message::Request {
-            max_protocol_version: *PROTOCOL_VERSIONS.end(),
             database_id: self.get_status(index).database_id.unwrap(),
             sender,
             primary_term: None,
@@ -294,12 +354,11 @@ impl Cluster {
     pub fn wait_until(&mut self, mut condition: impl FnMut(&mut Self) -> bool) -> Duration {
         let mut elapsed = Duration::ZERO;
         while !condition(self) {
-            if elapsed >= MAX_WAIT {
-                let running = (0..self.machines.len())
-                    .filter(|&index| self.machines[index].process.is_some());
-                let statuses: Vec<_> = running.map(|index| self.get_status(index)).collect();
-                panic!("the condition does not hold after {MAX_WAIT:?}: {statuses:#?}");
-            }
+            assert!(
+                elapsed < MAX_WAIT,
+                "the condition does not hold after {MAX_WAIT:?}: {}",
+                self.describe_nodes()
+            );
             self.run_tick();
             elapsed += TICK;
         }

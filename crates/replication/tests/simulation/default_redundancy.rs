@@ -30,10 +30,14 @@ fn get_membership(cluster: &Cluster, index: usize) -> Membership {
 /// Returns k and the indexes of the voters, as the node at `index` knows them.
 fn get_quorum(cluster: &Cluster, index: usize) -> (usize, Vec<usize>) {
     let membership = get_membership(cluster, index);
-    let addresses = membership.voters.iter().map(|voter| &voter.address);
+    let addresses = membership
+        .current
+        .voters
+        .iter()
+        .map(|voter| &voter.peer.address);
     let mut voters: Vec<usize> = addresses.map(|address| address.parse().unwrap()).collect();
     voters.sort_unstable();
-    (membership.sync_follower_count, voters)
+    (membership.current.sync_follower_count, voters)
 }
 
 /// Logs a commit on the first primary, and returns whether it is applied within 100 ms.
@@ -160,7 +164,7 @@ fn five_asynchronous_voters_of_an_earlier_release_become_three_synchronous_ones(
         cluster.run_for(Duration::from_secs(1));
         (1..=absent_count).for_each(|index| cluster.crash_node(index));
         let mut membership = get_membership(&cluster, PRIMARY);
-        assert_eq!(membership.voters.len(), 5);
+        assert_eq!(membership.current.voters.len(), 5);
         membership.has_sync_opt_out = false;
         cluster.get_database(PRIMARY).append_membership(&membership);
         cluster.run_for(Duration::from_secs(2));

@@ -223,7 +223,7 @@ fn repair_that_returns_to_a_synchronous_log_reuses_no_lsn() {
     cluster.crash_node(1);
     cluster.declare_lost(PRIMARY, 1);
     // The repaired log ends before that removal, which the node file records.
-    membership.sync_follower_count = 1;
+    membership.current.sync_follower_count = 1;
     let last_lsn = cluster.get_database(PRIMARY).append_membership(&membership);
     crate::machine::run_stages(&cluster.get_database(PRIMARY));
     cluster.crash_node(PRIMARY);

@@ -18,20 +18,17 @@ pub const FORCE_PROMOTE: AdminCommand = AdminCommand::Promote(PromoteOptions {
     accepts_data_loss: true,
     ignores_majority: false,
 });
+pub const PROMOTE_WITHOUT_MAJORITY: AdminCommand = AdminCommand::Promote(PromoteOptions {
+    accepts_data_loss: true,
+    ignores_majority: true,
+});
 
 pub fn create_cluster(follower_count: usize, sync_follower_count: usize) -> Cluster {
     let mut cluster = Cluster::new();
-    // A restart keeps the logged count.
-    cluster.machines[PRIMARY].options.sync_follower_count = None;
     for _ in 0..follower_count {
         cluster.add_follower(PRIMARY);
     }
-    cluster
-        .run_admin_command(
-            PRIMARY,
-            AdminCommand::SetSyncFollowerCount(sync_follower_count),
-        )
-        .unwrap();
+    cluster.set_sync_follower_count(sync_follower_count);
     cluster.run_for(Duration::from_millis(200));
     cluster
 }
@@ -98,12 +95,13 @@ pub fn cast_votes(
         let ballot = Ballot {
             term,
             candidate: candidate.clone(),
-            process_id: state.process.id,
+            process_id: state.process_id,
             log: state.log.unwrap(),
-            jump_lsn: None,
+            members: state.members.clone(),
+            forced_process_ids: Vec::new(),
         };
         let state = cluster.call_node(index, candidate.clone(), Action::Vote(ballot));
-        assert_eq!(state.votes.last().map(|vote| vote.term), Some(term));
+        assert_eq!(state.vote.map(|(term, _)| term), Some(term));
     }
 }
 

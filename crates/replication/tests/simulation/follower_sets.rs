@@ -388,7 +388,7 @@ fn voter_that_is_declared_lost_blocks_no_election_or_commit() {
         let primary = cluster.wait_for_primary();
         cluster.run_for(ABSENCE_TIME);
         let membership = cluster.get_status(primary).membership.unwrap();
-        assert_eq!(membership.voters.len(), follower_count + 1);
+        assert_eq!(membership.current.voters.len(), follower_count + 1);
         assert_eq!(membership.find_voter(node_id), None);
     }
 }
@@ -463,7 +463,7 @@ fn election_names_a_lost_voter_of_an_uncommitted_membership() {
     let voter = cluster.start_follower(PRIMARY);
     let node_id = cluster.get_status(voter).node_id;
     cluster.run_for(ABSENCE_TIME);
-    assert_eq!(cluster.get_database(PRIMARY).get_memberships().len(), 2);
+    assert_eq!(cluster.count_voter_sets(PRIMARY), 2);
     cluster.crash_node(voter);
     cluster.machines[FOLLOWER].is_log_stalled = false;
     [PRIMARY, FOLLOWER]
@@ -616,7 +616,7 @@ fn delayed_stream_does_not_replace_a_later_follower_set() {
             address: PRIMARY.to_string(),
         };
         let get_stored_set = |cluster: &mut Cluster| {
-            (cluster.call_node(FOLLOWER, sender.clone(), Action::Describe)).followers
+            (cluster.call_node(FOLLOWER, sender.clone(), Action::Describe)).members
         };
         let stored_set = get_stored_set(&mut cluster);
         assert!(stored_set.contains(cluster.get_status(new_follower).node_id));
@@ -624,9 +624,9 @@ fn delayed_stream_does_not_replace_a_later_follower_set() {
         cluster.machines[FOLLOWER].link.bytes_per_tick = Some(8);
         for _ in 0..100 {
             cluster.run_tick();
-            let rank = get_stored_set(&mut cluster).get_rank();
+            let rank = get_stored_set(&mut cluster).rank;
             assert!(
-                rank >= stored_set.get_rank(),
+                rank >= stored_set.rank,
                 "rank {rank:?} replaced the later follower set {stored_set:?}"
             );
         }

@@ -8,7 +8,7 @@ use bytes::Buf;
 use waybill_cluster_driver::{NodeClock, NodeDriver, Socket, StreamFault};
 use waybill_engine::{Clock, Database, Stage};
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::protocol::{Channel, Message};
+use waybill_replication::protocol::Channel;
 use waybill_replication::{NodeError, NodeOptions, NodeState};
 
 pub struct Machine {
@@ -32,8 +32,6 @@ pub struct Machine {
     pub call_error_kind: io::ErrorKind,
     /// An OS error code that replaces `call_error_kind`.
     pub call_os_error: Option<i32>,
-    /// Whether answers to its calls end before `repaired_end`, as those of an earlier release do.
-    pub has_legacy_peers: bool,
     pub clock: Arc<NodeClock>,
     pub process: Option<NodeDriver>,
 }
@@ -94,7 +92,6 @@ impl Machine {
             is_supervisor_stalled: false,
             call_error_kind: io::ErrorKind::ConnectionRefused,
             call_os_error: None,
-            has_legacy_peers: false,
             clock,
             process: None,
         }
@@ -112,21 +109,6 @@ impl Machine {
     pub fn get_connect_error(&self) -> io::Error {
         (self.call_os_error).map_or(self.call_error_kind.into(), io::Error::from_raw_os_error)
     }
-}
-
-pub fn remove_trailing_fields(answer: &mut Message) {
-    let Message::Response(state) = answer else {
-        return;
-    };
-    let trailing_fields = (
-        state.repaired_end,
-        &state.voter_sets,
-        state.is_trusted_copy,
-        state.reports_repaired_end,
-    );
-    let trailing_bytes = postcard::to_stdvec(&trailing_fields).unwrap();
-    let bytes = postcard::to_stdvec(state).unwrap();
-    *state = postcard::from_bytes(bytes.strip_suffix(&trailing_bytes[..]).unwrap()).unwrap();
 }
 
 pub fn transfer_output(source: &mut Channel, destination: &mut Channel) {

@@ -16,6 +16,7 @@ mod old_copies;
 mod outdated_disks;
 mod promotions;
 mod quorums;
+mod random_histories;
 mod rejoin;
 mod scheduler;
 mod seeding;

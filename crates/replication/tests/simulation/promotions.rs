@@ -6,17 +6,13 @@ use std::time::Duration;
 use waybill_cluster_driver::Invariant;
 use waybill_faultfs::{Fault, FaultFileSystem, Operation};
 use waybill_replication::protocol::Action;
-use waybill_replication::{AdminCommand, AdminError, PromoteOptions, Role, State, StoppedNode};
+use waybill_replication::{AdminCommand, AdminError, Role, State, StoppedNode};
 use waybill_wal::Lsn;
 
 use crate::cluster::{Cluster, PRIMARY};
-use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster};
+use crate::failover::{FORCE_PROMOTE, PROMOTE, PROMOTE_WITHOUT_MAJORITY, create_cluster};
 use crate::support::{DATA_DIRECTORY, format_put, get_digest, submit_command};
 
-const PROMOTE_WITHOUT_MAJORITY: AdminCommand = AdminCommand::Promote(PromoteOptions {
-    accepts_data_loss: true,
-    ignores_majority: true,
-});
 const SETTLING_TIME: Duration = Duration::from_secs(3);
 
 /// Follows the runbook for a permanent loss of most voters.
@@ -75,11 +71,8 @@ fn lsn_of_a_commit_in_an_unknown_term_is_reported_as_discarded() {
 }
 
 #[test]
-fn forced_promotion_keeps_the_frames_of_a_repaired_supporter_that_runs_an_earlier_release() {
-    // Only a repair changes the node id, and only an earlier release does not report its end.
-    for (supporter, is_repaired, is_legacy) in
-        [(1, true, true), (1, true, false), (PRIMARY, false, true)]
-    {
+fn forced_promotion_keeps_the_uncommitted_frames_of_a_supporter() {
+    for (supporter, is_repaired) in [(1, true), (PRIMARY, false)] {
         let candidate = 2;
         let mut cluster = create_cluster(4, 1);
         cluster.crash_node(candidate);
@@ -97,7 +90,7 @@ fn forced_promotion_keeps_the_frames_of_a_repaired_supporter_that_runs_an_earlie
             let node = StoppedNode::open(&disk, Path::new(DATA_DIRECTORY)).unwrap();
             node.switch_to_replacements(true).unwrap();
         }
-        cluster.machines[candidate].has_legacy_peers = is_legacy;
+
         for index in [supporter, candidate] {
             cluster.start_node(index).unwrap();
         }
@@ -107,11 +100,7 @@ fn forced_promotion_keeps_the_frames_of_a_repaired_supporter_that_runs_an_earlie
         (cluster.run_admin_command(candidate, PROMOTE_WITHOUT_MAJORITY)).unwrap();
 
         let result = cluster.get_database(candidate).check_lsn_is_in_history(lsn);
-        assert_eq!(
-            result.is_ok(),
-            is_repaired && is_legacy,
-            "{is_repaired} {is_legacy}: {result:?}"
-        );
+        assert!(result.is_ok(), "is_repaired={is_repaired}: {result:?}");
     }
 }
 
@@ -296,7 +285,7 @@ fn promotion_of_a_restarted_primary_keeps_the_synchronous_follower_count() {
     (0..2).for_each(|index| cluster.restart_node(index, None));
     cluster.run_admin_command(PRIMARY, FORCE_PROMOTE).unwrap();
     let membership = cluster.get_status(PRIMARY).membership.unwrap();
-    assert_eq!(membership.sync_follower_count, 1);
+    assert_eq!(membership.current.sync_follower_count, 1);
 }
 
 #[test]
@@ -737,7 +726,14 @@ fn fetch_from_a_dead_primary_ends_despite_a_long_election_timeout() {
 #[test]
 fn pause_for_a_dead_candidate_ends_despite_a_long_election_timeout() {
     let mut cluster = create_cluster_with_long_election_timeout();
-    let candidate = cluster.get_status(PRIMARY).membership.unwrap().voters[1].clone();
+    let candidate = cluster
+        .get_status(PRIMARY)
+        .membership
+        .unwrap()
+        .current
+        .voters[1]
+        .peer
+        .clone();
     cluster.call_node(PRIMARY, candidate, Action::PauseWrites);
     let lsn = cluster.get_database(PRIMARY).get_view().get_lsn();
     assert_eq!(commit_row(&mut cluster, PRIMARY, "a"), lsn);
@@ -761,7 +757,16 @@ fn second_change_of_voters_is_refused_before_the_election_timeout() {
 fn removal_just_after_an_enrollment_succeeds() {
     let mut cluster = create_cluster(1, 0);
     cluster.start_follower(PRIMARY);
-    cluster.wait_until(|cluster| cluster.get_status(PRIMARY).membership.unwrap().voters.len() == 3);
+    cluster.wait_until(|cluster| {
+        cluster
+            .get_status(PRIMARY)
+            .membership
+            .unwrap()
+            .current
+            .voters
+            .len()
+            == 3
+    });
     let command = AdminCommand::RemoveVoter("1".into());
     cluster.run_admin_command(PRIMARY, command).unwrap();
 }

@@ -49,7 +49,14 @@ fn recovery_replays_no_frame_that_lacks_its_quorum() {
 fn vote_goes_only_to_a_log_that_is_at_least_as_advanced() {
     let (mut cluster, lsn) = create_cluster_with_waiting_commit();
     cluster.crash_node(PRIMARY);
-    let candidate = cluster.get_status(1).membership.unwrap().voters.remove(2);
+    let candidate = cluster
+        .get_status(1)
+        .membership
+        .unwrap()
+        .current
+        .voters
+        .remove(2)
+        .peer;
     // (term of the ballot, term and LSN of the candidate's last frame, whether it gets the vote)
     for (term, (log_term, log_lsn), is_granted) in [
         (3, (1, lsn - 1), false),
@@ -65,10 +72,11 @@ fn vote_goes_only_to_a_log_that_is_at_least_as_advanced() {
                 term: log_term,
                 lsn: log_lsn,
             },
-            jump_lsn: None,
+            members: Default::default(),
+            forced_process_ids: Vec::new(),
         };
         let voter = cluster.call_node(1, candidate.clone(), Action::Vote(ballot));
-        let has_voted = voter.votes.iter().any(|vote| vote.term == term);
+        let has_voted = voter.vote.is_some_and(|(vote_term, _)| vote_term == term);
         assert_eq!((voter.term, has_voted), (term, is_granted));
     }
 }
@@ -83,12 +91,11 @@ fn power_loss_brings_back_no_retired_membership() {
         database.advance_quorum_lsn(lsn);
         if runs_witness_stage {
             run_stages(&database);
-            assert_eq!(database.get_memberships().len(), 1);
         }
-        let expected_memberships = database.get_memberships();
+        let expected_memberships = database.get_membership();
         drop(database);
         cluster.restart_node(PRIMARY, None);
-        let memberships = cluster.get_database(PRIMARY).get_memberships();
+        let memberships = cluster.get_database(PRIMARY).get_membership();
         assert_eq!(memberships, expected_memberships);
     }
 }
@@ -101,7 +108,7 @@ fn voter_of_an_earlier_membership_leaves_its_relay_until_the_change_is_committed
     cluster.start_node(relay).unwrap();
     cluster.wait_for_convergence(relay);
     let wait_for_membership_count = |cluster: &mut Cluster, index, count| {
-        cluster.wait_until(|cluster| cluster.get_database(index).get_memberships().len() == count)
+        cluster.wait_until(|cluster| cluster.count_voter_sets(index) == count)
     };
     // Of 3 voters, one of which is absent, the change needs both the primary and `voter`.
     let absent_voter = cluster.add_follower(PRIMARY);
@@ -118,13 +125,13 @@ fn voter_of_an_earlier_membership_leaves_its_relay_until_the_change_is_committed
     cluster.set_reachable(PRIMARY, true);
     // The restarted `voter` counts only if all voters take part.
     cluster.run_for(Duration::from_secs(3));
-    assert_eq!(cluster.get_database(PRIMARY).get_memberships().len(), 2);
+    assert_eq!(cluster.count_voter_sets(PRIMARY), 2);
     cluster.start_node(absent_voter).unwrap();
     wait_for_membership_count(&mut cluster, PRIMARY, 1);
 }
 
 #[test]
-fn cut_of_the_log_retires_no_membership_whose_successor_is_not_stored_as_committed() {
+fn cut_of_the_log_keeps_the_membership_before_it() {
     let cluster = create_cluster(2, 1);
     let database = cluster.get_database(PRIMARY);
     let lsn = database.append_membership(&cluster.get_status(PRIMARY).membership.unwrap());
@@ -134,5 +141,5 @@ fn cut_of_the_log_retires_no_membership_whose_successor_is_not_stored_as_committ
     database.advance_quorum_lsn(lsn);
     assert!(database.run_stage(waybill_engine::Stage::Apply).unwrap());
     database.discard_frames(fork).unwrap();
-    assert_eq!(database.get_memberships().len(), 2);
+    assert_eq!(database.get_membership().unwrap().lsn, lsn);
 }

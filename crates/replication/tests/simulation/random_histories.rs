@@ -47,8 +47,11 @@ struct Run {
 impl Run {
     fn new(seed: u64, disk_faults: DiskFaults) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
-        let sync_follower_count = *[None, Some(0), Some(1), Some(2)].choose(&mut random).unwrap();
-        let mut cluster = Cluster::new_with_sync_follower_count(sync_follower_count.filter(|&k| k == 0));
+        let sync_follower_count = *[None, Some(0), Some(1), Some(2)]
+            .choose(&mut random)
+            .unwrap();
+        let mut cluster =
+            Cluster::new_with_sync_follower_count(sync_follower_count.filter(|&k| k == 0));
         for _ in 0..random.random_range(sync_follower_count.unwrap_or(0).max(1)..5) {
             cluster.add_follower(PRIMARY);
         }
@@ -77,7 +80,10 @@ impl Run {
         let address = cluster.machines[other].options.advertise_address.clone();
         let choice = self.random.random_range(0..24);
         if std::env::var_os("WAYBILL_TRACE").is_some() {
-            println!("{}\nchoice={choice} index={index} other={other}", cluster.describe_nodes());
+            println!(
+                "{}\nchoice={choice} index={index} other={other}",
+                cluster.describe_nodes()
+            );
         }
         match choice {
             0 if node_count < MAX_NODE_COUNT => {
@@ -113,7 +119,8 @@ impl Run {
 
     fn inject_disk_fault(&mut self, index: usize, other: usize) {
         let (cluster, random) = (&mut self.cluster, &mut self.random);
-        self.snapshots.truncate(random.random_range(1..=self.snapshots.len()));
+        self.snapshots
+            .truncate(random.random_range(1..=self.snapshots.len()));
         let snapshot = self.snapshots.last().unwrap().clone_disk();
         match self.disk_faults {
             DiskFaults::Rollbacks => cluster.restart_node(self.target, Some(snapshot)),
@@ -164,7 +171,10 @@ impl Run {
 
     fn submit_to_primaries(&self, command: AdminCommand) {
         for machine in &self.cluster.machines {
-            if let Some(node) = machine.get_node().filter(|it| it.get_role() == Role::Primary) {
+            if let Some(node) = machine
+                .get_node()
+                .filter(|it| it.get_role() == Role::Primary)
+            {
                 drop(node.submit_command(command.clone()));
             }
         }
@@ -187,7 +197,8 @@ impl Run {
     fn recover_cluster(&mut self) {
         let indexes = 0..self.cluster.machines.len();
         indexes.clone().for_each(|index| self.repair_machine(index));
-        let allows_overrides = self.disk_faults == DiskFaults::Overrides || self.has_asynchronous_commits;
+        let allows_overrides =
+            self.disk_faults == DiskFaults::Overrides || self.has_asynchronous_commits;
         for _ in 0..12 {
             self.cluster.run_for(Duration::from_secs(2));
             if self.has_converged() {
@@ -198,7 +209,10 @@ impl Run {
                 self.follow_runbook();
             }
         }
-        panic!("the cluster does not converge: {}", self.cluster.describe_nodes());
+        panic!(
+            "the cluster does not converge: {}",
+            self.cluster.describe_nodes()
+        );
     }
 
     fn has_converged(&self) -> bool {
@@ -206,7 +220,9 @@ impl Run {
         let is_primary = |&index: &usize| cluster.get_node(index).get_writable().is_ok();
         (indexes.clone().find(is_primary)).is_some_and(|primary| {
             cluster.get_status(primary).wait.is_none()
-                && indexes.clone().all(|index| has_same_data(cluster, index, primary))
+                && indexes
+                    .clone()
+                    .all(|index| has_same_data(cluster, index, primary))
         })
     }
 
@@ -228,14 +244,19 @@ impl Run {
             };
             let command = match wait.reason {
                 WaitReason::SyncFollowers => AdminCommand::SetSyncFollowerCount(0),
-                WaitReason::Followers => AdminCommand::RemoveLostNode(wait.nodes[0].node_id.to_string()),
+                WaitReason::Followers => {
+                    AdminCommand::RemoveLostNode(wait.nodes[0].node_id.to_string())
+                }
                 WaitReason::Voters
                 | WaitReason::LastPrimary
                 | WaitReason::ForcedPromotion
-                | WaitReason::ForkedHistory => return self.submit_command(newest_index, PROMOTE_WITHOUT_MAJORITY),
+                | WaitReason::ForkedHistory => {
+                    return self.submit_command(newest_index, PROMOTE_WITHOUT_MAJORITY);
+                }
                 _ => continue,
             };
-            return (0..self.cluster.machines.len()).for_each(|it| self.submit_command(it, command.clone()));
+            return (0..self.cluster.machines.len())
+                .for_each(|it| self.submit_command(it, command.clone()));
         }
     }
 }
@@ -259,7 +280,9 @@ fn check_seeds(disk_faults: DiskFaults) {
     let seeds = std::env::var("WAYBILL_SEEDS").map_or(0..100, parse_range);
     let has_failed = |&seed: &u64| {
         let result = catch_unwind(AssertUnwindSafe(|| check_seed(seed, disk_faults)));
-        result.inspect_err(|_| eprintln!("{disk_faults:?} seed {seed} has failed")).is_err()
+        result
+            .inspect_err(|_| eprintln!("{disk_faults:?} seed {seed} has failed"))
+            .is_err()
     };
     assert_eq!(Vec::from_iter(seeds.filter(has_failed)), []);
 }

@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use waybill_cluster_driver::{Environment, Network, NodeDriver, Socket};
 use waybill_replication::NodeError;
 
-use crate::machine::{Machine, remove_trailing_fields, run_stages};
+use crate::machine::{Machine, run_stages};
 
 /// Runs the turn of the machine at `index`. After an error, its process has exited.
 pub fn run_turn(
@@ -39,9 +39,6 @@ fn run_supervisor(
 ) -> Result<(), NodeError> {
     let machine = &mut machines[index];
     let process = machine.process.as_mut().unwrap();
-    if machine.has_legacy_peers {
-        process.edit_answer = remove_trailing_fields;
-    }
     if !machine.holds_jobs {
         process.run_job(|job_count| job_count - 1);
         process.finish_job();

@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use waybill_engine::Outcome;
-use waybill_replication::protocol::{
-    Channel, CloseReason, FollowerSet, Hello, Message, PROTOCOL_VERSIONS, Process, Purpose,
-};
+use waybill_replication::protocol::{Channel, CloseReason, Hello, Message, Purpose};
 use waybill_replication::{
     AdminCommand, NodeId, Peer, ProcessId, PromoteOptions, Sender, State, Unavailable,
 };
@@ -384,13 +382,8 @@ fn seed_from_a_replaced_database_ends_without_a_report_of_damage() {
             node_id: NodeId(9),
             address: "9".to_owned(),
         },
-        max_protocol_version: *PROTOCOL_VERSIONS.end(),
-        process: Process {
-            id: ProcessId(9),
-            is_trusted: false,
-        },
-        descendants: Vec::new(),
-        followers: FollowerSet::default(),
+        process_id: ProcessId(9),
+        zone: None,
         sent_at: now.into(),
         history: None,
         purpose: Purpose::Stream,

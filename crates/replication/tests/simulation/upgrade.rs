@@ -132,10 +132,10 @@ fn first_start_waits_for_the_voters_but_not_for_a_follower_that_was_removed() {
     (1..3).for_each(|index| cluster.crash_node(index));
     // Format version 1 names no process, and keeps a removed follower in the node file.
     let mut membership = cluster.get_status(PRIMARY).membership.unwrap();
-    membership.process_ids.clear();
-    membership
-        .removed_ids
-        .push(membership.voters.remove(2).node_id);
+    membership.is_legacy = true;
+    (membership.current.voters.iter_mut()).for_each(|voter| voter.process_id = None);
+    let removed = membership.current.voters.remove(2);
+    membership.removed_ids.push(removed.peer.node_id);
     cluster.get_database(PRIMARY).append_membership(&membership);
     run_stages(&cluster.get_database(PRIMARY));
     cluster.restart_node(PRIMARY, None);

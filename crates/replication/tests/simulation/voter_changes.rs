@@ -43,8 +43,7 @@ fn add_fourth_voter(cluster: &mut Cluster, index: usize) {
 }
 
 fn count_voters(cluster: &Cluster) -> usize {
-    let memberships = cluster.get_database(PRIMARY).get_memberships();
-    memberships.last().unwrap().membership.voters.len()
+    cluster.get_membership(PRIMARY).current.voters.len()
 }
 
 #[test]
@@ -81,9 +80,8 @@ fn enrollment_waits_for_the_previous_change_or_a_declared_loss() {
             add_fourth_voter(&mut cluster, SPARES[1]);
         }
         cluster.wait_until(|cluster| {
-            let memberships = cluster.get_database(PRIMARY).get_memberships();
-            let newest = &memberships.last().unwrap().membership;
-            newest.find_voter(node_id).is_some() && memberships.len() == 1
+            cluster.get_membership(PRIMARY).current.contains(node_id)
+                && cluster.count_voter_sets(PRIMARY) == 1
         });
         cluster.wait_for_convergence(SPARES[1]);
     }
@@ -447,10 +445,9 @@ fn replacement_of_a_voter_makes_no_majority_without_the_earlier_ones() {
         if address != "3" {
             cluster.run_admin_command(PRIMARY, command).unwrap();
         }
-        let memberships = cluster.get_database(PRIMARY).get_memberships();
-        let voters = &memberships.last().unwrap().membership.voters;
+        let voters = cluster.get_membership(PRIMARY).current.voters;
         let node_ids = [PRIMARY, 1, 2, spare].map(|index| cluster.get_status(index).node_id);
-        assert!(voters.iter().map(|peer| peer.node_id).eq(node_ids));
+        assert!(voters.iter().map(|voter| voter.peer.node_id).eq(node_ids));
     }
 }
 

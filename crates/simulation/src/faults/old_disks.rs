@@ -100,7 +100,8 @@ impl FaultInjector {
             && roles.membership.is_synchronous()
             && cluster.world.random.random()
         {
-            cluster.world.settings.sync_follower_count = Some(roles.membership.current.sync_follower_count);
+            cluster.world.settings.sync_follower_count =
+                Some(roles.membership.current.sync_follower_count);
         }
         run_scenario(self, cluster, &roles)?;
         cluster.check_liveness()?;

@@ -147,6 +147,10 @@ impl Machine {
         )
     }
 
+    pub fn describe_process(&self) -> Option<String> {
+        Some(self.running.as_ref()?.0.driver.describe_node())
+    }
+
     pub fn inject_fault(&mut self, fault: DiskFault) {
         match fault {
             DiskFault::Crash { .. } if self.has_reached_crash_point() => {}
@@ -365,11 +369,7 @@ impl Machine {
                     if let Some(violation) = world.history.list_violations().next() {
                         return Err(violation.into());
                     }
-                    return observer.check_status(
-                        world,
-                        &status,
-                        &mut self.progress,
-                    );
+                    return observer.check_status(world, &status, &mut self.progress);
                 }
                 Err(ReadFailure::Violation(violation)) => return Err(violation),
                 // The model cannot follow a primary whose log is unreadable, so that node ends here.

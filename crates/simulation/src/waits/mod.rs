@@ -181,7 +181,10 @@ impl Cluster {
         };
         let get_log_rank = |&index: &NodeIndex| self.machines[index].describe_member()?.log;
         let index = (0..self.machines.len()).max_by_key(get_log_rank);
-        self.submit_command(index.expect("a node exists"), AdminCommand::Promote(options));
+        self.submit_command(
+            index.expect("a node exists"),
+            AdminCommand::Promote(options),
+        );
     }
 }
 

@@ -8,7 +8,7 @@ use waybill_replication::{AdminCommand, Role};
 use super::Waits;
 use crate::Check;
 use crate::node::create_disk;
-use crate::{Cluster, CrashKind, NodeIndex, Result, Settings, WAITS_FOR_LOST_NODES, WaitKind};
+use crate::{Cluster, CrashKind, NodeIndex, Result, Settings, WaitKind};
 
 const PRIMARY: NodeIndex = 0;
 const LOST: NodeIndex = 1;
@@ -25,7 +25,8 @@ fn create_cluster() -> Result<Cluster> {
 fn create_settings(follower_count: usize) -> Settings {
     Settings {
         upstreams: [vec![None], vec![Some(PRIMARY); follower_count]].concat(),
-        failover: Some(0),
+        sync_follower_count: Some(0),
+        declining_index: None,
         importer_count: 0,
         max_step_time: Duration::from_millis(1),
         max_network_delay: Duration::from_millis(1),
@@ -34,7 +35,7 @@ fn create_settings(follower_count: usize) -> Settings {
 }
 
 fn has_all_voters(cluster: &Cluster) -> bool {
-    cluster.find_intact_primary().is_some()
+    cluster.has_all_voters()
 }
 
 fn destroy_disk(cluster: &mut Cluster) -> Result {
@@ -67,14 +68,9 @@ fn lose_earlier_voter(is_acknowledged: bool) -> Result<Cluster> {
 fn loss_is_declared_only_for_a_voter_that_has_not_acknowledged_a_change() -> Result {
     for is_acknowledged in [true, false] {
         let mut cluster = lose_earlier_voter(is_acknowledged)?;
-        let is_lost = |_| true;
-        let blocking_ids = cluster
-            .voter_history
-            .list_blocking_ids(is_lost, |_| false, true);
-        assert_eq!(blocking_ids.len(), usize::from(!is_acknowledged));
         cluster.run_without_load_until("the emptied node is a voter", has_all_voters)?;
         assert_eq!(
-            count_steps(&cluster, WaitKind::VoterChange),
+            count_steps(&cluster, WaitKind::Voters),
             u64::from(!is_acknowledged)
         );
         cluster.check_liveness()?;
@@ -101,7 +97,7 @@ fn loss_is_declared_for_a_voter_that_has_not_acknowledged_the_promotion_of_a_non
     cluster.run_without_load_until("the primary has its lease", |cluster| {
         (cluster.machines[SPARE].get_status()).is_some_and(|status| status.lag.is_zero())
     })?;
-    assert_eq!(count_steps(&cluster, WaitKind::VoterChange), 1);
+    assert_eq!(count_steps(&cluster, WaitKind::Voters), 1);
     cluster.check_liveness()
 }
 
@@ -164,7 +160,7 @@ fn wait_is_asserted_after_a_refused_or_forgotten_declaration() -> Result {
         cluster.machines[SPARE].suspended_until = Duration::ZERO;
         let mut waits = Waits::new(cluster.world.get_time());
         poll_waits_for(&mut waits, &mut cluster, Duration::from_millis(1500))?;
-        assert!(waits.by_kind.contains_key(&WaitKind::Restart));
+        assert!(waits.by_kind.contains_key(&WaitKind::Voters));
 
         // To `waits`, this is a primary that stops waiting by itself.
         cluster.submit_to_primary(AdminCommand::RemoveLostNode(lost_id.to_string()));
@@ -185,7 +181,7 @@ fn promotion_is_forced_after_the_primary_has_voted_for_a_lost_candidate() -> Res
     cluster.request_promotion(LOST);
     let has_voted = |cluster: &Cluster| {
         let state = cluster.machines[PRIMARY].describe_member();
-        state.is_some_and(|state| !state.votes.is_empty())
+        state.is_some_and(|state| state.vote.is_some())
     };
     while !has_voted(&cluster) {
         assert!(cluster.world.get_time() < Duration::from_secs(60));
@@ -195,9 +191,7 @@ fn promotion_is_forced_after_the_primary_has_voted_for_a_lost_candidate() -> Res
     assert_eq!(role, Some(Role::Follower));
     destroy_disk(&mut cluster)?;
     cluster.check_liveness()?;
-    assert_eq!(count_steps(&cluster, WaitKind::Candidate), 1);
-    let counters = &cluster.get_report().counters;
-    assert_eq!(counters.get_count(WAITS_FOR_LOST_NODES), 1);
+    assert_eq!(count_steps(&cluster, WaitKind::LastPrimary), 0);
     Ok(())
 }
 
@@ -225,7 +219,7 @@ fn lose_promoted_database(follower_count: usize, keeps_node_id: bool) -> Result<
     }
     cluster.run_for(Duration::from_secs(5))?;
     let state = cluster.machines[LOST].describe_member().unwrap();
-    assert!(state.is_empty());
+    assert!(state.is_empty);
     assert_eq!(state.peer.node_id == node_id, keeps_node_id);
     Ok(cluster)
 }
@@ -245,8 +239,7 @@ fn promotion_is_advised_and_forced_after_the_primary_has_lost_its_database() -> 
             cluster.describe_nodes()
         );
         cluster.check_liveness()?;
-        let counters = &cluster.get_report().counters;
-        assert_eq!(counters.get_count(WAITS_FOR_LOST_NODES), 1);
+        assert_eq!(count_steps(&cluster, WaitKind::LastPrimary), 1);
         assert_eq!(
             cluster.machines[PRIMARY].get_status().unwrap().progress,
             None
