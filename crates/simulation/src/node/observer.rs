@@ -102,12 +102,15 @@ impl Observer {
         let has_failover = world.settings.has_failover;
         if has_failover {
             self.check_committed_frames(world, database)?;
-            if !self.checked_database.ptr_eq(&Arc::downgrade(database)) {
-                // Recovery replays only as far as the stored quorum LSN.
-                progress.applied_lsn = 0;
-            }
         } else if role == Role::Primary {
             self.extend_history(world, database)?;
+        }
+        if !self.checked_database.ptr_eq(&Arc::downgrade(database)) {
+            // Recovery replays only as far as the stored quorum LSN. An asynchronous commit needs
+            // none, but an epoch frame does.
+            let entry = world.model.get_entry(progress.applied_lsn);
+            progress.applied_lsn =
+                (entry.filter(|_| !has_failover)).map_or(0, |entry| entry.commit_lsn);
         }
         self.check_positions(world, database, role, progress)?;
         if let Some(error) = database
