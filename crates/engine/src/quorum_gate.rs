@@ -41,8 +41,10 @@ impl QuorumGate {
 
     fn is_open(&self) -> bool {
         self.membership.as_ref().is_none_or(|logged| {
-            !logged.membership.is_synchronous()
-                && (logged.membership.is_legacy || self.quorum_lsn >= self.get_epoch_lsn())
+            let membership = &logged.membership;
+            // The sync of a sole voter is a quorum, and the legacy formats needed none.
+            let needs_quorum = !membership.is_legacy && membership.list_voters().nth(1).is_some();
+            !membership.is_synchronous() && (!needs_quorum || self.quorum_lsn >= self.get_epoch_lsn())
         })
     }
 

@@ -100,6 +100,7 @@ impl Supervisor {
         if now >= self.next_file_check_at {
             self.next_file_check_at = now + FILE_CHECK_INTERVAL;
             self.context.node.restore_deleted_node_file();
+            self.context.node.enter_log_term();
         }
         if let Some(call) = self.context.survey.take_call() {
             return Ok(SupervisorStep::StartCall(call));

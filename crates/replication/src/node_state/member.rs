@@ -107,6 +107,7 @@ impl NodeState {
     pub(crate) fn follows_primary(&self) -> bool {
         let record = self.get_record();
         record.follows_primary
+            || self.options.follow.is_none()
             || (self.get_membership())
                 .is_some_and(|logged| logged.membership.has_vote(record.node_id))
     }
@@ -129,7 +130,7 @@ impl NodeState {
     /// the operator has pointed at a relay gives up its vote, and then moves there.
     pub(crate) fn declines_vote(&self) -> bool {
         let record = self.get_record();
-        let has_relay = !record.follows_primary && record.upstream_id.is_some();
+        let has_relay = !record.follows_primary && record.upstream_id.is_some() && self.options.follow.is_some();
         self.options.declines_vote || (has_relay && !self.get_shared().is_synchronous())
     }
 

@@ -10,7 +10,7 @@ use waybill_vfs::StorageError;
 
 use super::NodeState;
 use crate::failover::QuorumTracker;
-use crate::log_view::{create_member_list, get_log_rank};
+use crate::log_view::{create_member_list, get_frame_rank, get_log_rank};
 use crate::protocol::{Ballot, MemberList};
 use crate::wait::format_loss_advice;
 use crate::{NodeId, Peer, Role, WaitReason, WaitStatus};
@@ -177,6 +177,17 @@ impl NodeState {
             return Ok(());
         }
         self.update_record(|record| record.lost_frames_term = Some(led_term))
+    }
+
+    /// Enters the term of the last durable frame, which a relay can have sent without a handshake.
+    pub(crate) fn enter_log_term(&self) {
+        let Some(database) = self.get_database() else {
+            return;
+        };
+        let term = get_frame_rank(&database, database.get_log().get_durable_position().lsn).term;
+        if term > self.get_record().term {
+            self.try_update_record(|record| record.term = term);
+        }
     }
 
     /// Leaves the current node id to the other process that has it.

@@ -147,3 +147,10 @@ pub struct MemberState {
     /// The members that have given it another address than its log names.
     pub moved_peers: Vec<Peer>,
 }
+
+impl MemberState {
+    /// Returns `term`, or that of the log. A relay passes on the frames of a new term unannounced.
+    pub fn get_highest_term(&self) -> u64 {
+        self.term.max(self.log.map_or(0, |log| log.term))
+    }
+}
