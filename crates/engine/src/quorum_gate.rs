@@ -44,7 +44,8 @@ impl QuorumGate {
             let membership = &logged.membership;
             // The sync of a sole voter is a quorum, and the legacy formats needed none.
             let needs_quorum = !membership.is_legacy && membership.list_voters().nth(1).is_some();
-            !membership.is_synchronous() && (!needs_quorum || self.quorum_lsn >= self.get_epoch_lsn())
+            !membership.is_synchronous()
+                && (!needs_quorum || self.quorum_lsn >= self.get_epoch_lsn())
         })
     }
 

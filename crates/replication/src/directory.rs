@@ -139,6 +139,13 @@ pub(crate) fn open_directory(
         .filter(|&address| Some(address) != record.upstream_address.as_ref());
     if let Some(address) = new_upstream {
         record.set_upstream(address);
+        // A copy of the primary's directory can start a follower.
+        if record.is_copy
+            && !options.trust_copied_directory
+            && *address != options.advertise_address
+        {
+            record.role = Role::Follower;
+        }
     }
     Ok(OpenedDirectory {
         lock,

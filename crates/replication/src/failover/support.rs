@@ -243,7 +243,9 @@ impl<'a> Support<'a> {
     /// Returns the highest term that a known node has seen.
     pub fn get_highest_term(&self) -> u64 {
         let states = (self.supporters.iter().copied()).chain(self.context.survey.get_answers());
-        states.map(MemberState::get_highest_term).fold(self.log.term, u64::max)
+        states
+            .map(MemberState::get_highest_term)
+            .fold(self.log.term, u64::max)
     }
 
     /// Returns whether a forced promotion has started since the last frame. It may have won without

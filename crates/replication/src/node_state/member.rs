@@ -130,7 +130,9 @@ impl NodeState {
     /// the operator has pointed at a relay gives up its vote, and then moves there.
     pub(crate) fn declines_vote(&self) -> bool {
         let record = self.get_record();
-        let has_relay = !record.follows_primary && record.upstream_id.is_some() && self.options.follow.is_some();
+        let has_relay = !record.follows_primary
+            && record.upstream_id.is_some()
+            && self.options.follow.is_some();
         self.options.declines_vote || (has_relay && !self.get_shared().is_synchronous())
     }
 

@@ -119,9 +119,7 @@ impl NodeState {
                 "--trust-copied-directory turns off the checks for an old disk; remove it before the next start"
             );
         }
-        // A copy of the primary's directory can start a follower.
-        let is_resuming = record.role == Role::Primary && !(record.is_copy && has_new_upstream);
-        let shared = Shared::new(&record, is_resuming);
+        let shared = Shared::new(&record);
         Ok(Arc::new(Self {
             access: ArcSwap::from_pointee(shared.derive_access(&options)),
             events: Mutex::default(),

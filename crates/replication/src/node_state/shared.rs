@@ -119,7 +119,8 @@ pub(crate) struct Access {
 
 /// The transitions of the database and the role.
 impl Shared {
-    pub fn new(record: &NodeRecord, is_resuming: bool) -> Self {
+    pub fn new(record: &NodeRecord) -> Self {
+        let is_resuming = record.role == Role::Primary;
         let ancestors = match &record.primary {
             Some(primary) if record.fallbacks.is_empty() => vec![primary.clone()],
             _ => record.fallbacks.clone(),

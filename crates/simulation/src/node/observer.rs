@@ -109,6 +109,17 @@ impl Observer {
         } else if role == Role::Primary {
             self.extend_history(world, database)?;
         }
+        if !self.checked_database.ptr_eq(&Arc::downgrade(database)) {
+            // Recovery replays the epoch frames at the end of the log only with their stored quorum.
+            let end_lsn = (database.get_epochs().iter().rev()).fold(durable.lsn, |lsn, epoch| {
+                if epoch.first_lsn == lsn {
+                    epoch.previous_lsn
+                } else {
+                    lsn
+                }
+            });
+            progress.applied_lsn = progress.applied_lsn.min(end_lsn);
+        }
         self.check_positions(world, database, role, progress)?;
         if let Some(error) = database
             .get_corruption()

@@ -68,7 +68,11 @@ impl Campaign {
         answers: &[MemberState],
     ) -> Result<Stage, AttemptError> {
         let own = context.node.describe_member(now);
-        let highest_term = (answers.iter().chain([&own]).map(MemberState::get_highest_term)).fold(0, u64::max);
+        let highest_term = (answers
+            .iter()
+            .chain([&own])
+            .map(MemberState::get_highest_term))
+        .fold(0, u64::max);
         let (stalled, responsive): (Vec<_>, Vec<_>) = (answers.iter().cloned())
             .partition(|state| context.outage.stalled_ids.contains(&state.process_id));
         let mut overrides_without_stalled = Overrides::default();
