@@ -265,6 +265,9 @@ impl Roster<'_> {
         let candidate = (self.candidate_id.filter(|&node_id| !set.contains(node_id)))
             .and_then(|node_id| self.find_follower(node_id));
         if let Some(candidate) = candidate {
+            let address = &candidate.voter.peer.address;
+            (set.voters)
+                .retain(|voter| voter.peer.address != *address || self.is_live(voter.peer.node_id));
             set.voters.push(candidate.voter.clone());
             if set.voters.len() > target_count {
                 self.remove_weakest_voter(set);

@@ -130,10 +130,16 @@ impl NodeState {
     /// the operator has pointed at a relay gives up its vote, and then moves there.
     pub(crate) fn declines_vote(&self) -> bool {
         let record = self.get_record();
-        let has_relay = !record.follows_primary
-            && record.upstream_id.is_some()
-            && self.options.follow.is_some();
-        self.options.declines_vote || (has_relay && !self.get_shared().is_synchronous())
+        let has_relay = |logged: Arc<LoggedMembership>| {
+            let membership = &logged.membership;
+            !(record.follows_primary
+                || membership.is_synchronous()
+                || self.options.follow.is_none())
+                && record
+                    .upstream_id
+                    .is_some_and(|node_id| node_id != membership.primary_id)
+        };
+        self.options.declines_vote || self.get_membership().is_some_and(has_relay)
     }
 
     /// Returns the address that a follower tries first. The configured address stays in use while
