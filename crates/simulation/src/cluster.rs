@@ -185,6 +185,7 @@ impl Cluster {
     /// As [`Self::check_liveness`], and checks that all lost voters are replaced and no node waits.
     pub fn check_recovery(&mut self) -> Result {
         self.check_liveness()?;
+        self.remove_surplus_voter()?;
         self.run_without_load_until("the cluster has all of its voters", |cluster| {
             let statuses = cluster.machines.iter().filter_map(Machine::get_status);
             cluster.has_all_voters() && { statuses }.all(|status| status.wait.is_none())

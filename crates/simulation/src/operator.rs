@@ -13,6 +13,8 @@ use waybill_replication::{AdminCommand, NodeStatus, PromoteOptions, Role, State}
 use crate::node::Machine;
 use crate::{Cluster, CrashKind, NodeIndex, Result};
 
+const MAX_REMOVAL_COUNT: usize = 10;
+
 impl Cluster {
     /// Asks a node to become the primary, without waiting for the result.
     pub(crate) fn request_promotion(&mut self, index: NodeIndex) {
@@ -41,6 +43,31 @@ impl Cluster {
         if self.get_primary_membership().is_some_and(lacks_voters) {
             self.add_removed_voters();
         }
+    }
+
+    /// Declares the voters lost whose addresses no machine has. A clone has enrolled under a new node
+    /// id and was destroyed then, and there may be no follower to replace it.
+    pub(crate) fn remove_surplus_voter(&mut self) -> Result {
+        self.run_without_load_until("there is a primary", |cluster| {
+            cluster.get_primary_membership().is_some()
+        })?;
+        for _ in 0..MAX_REMOVAL_COUNT {
+            let statuses = Vec::from_iter(self.machines.iter().filter_map(Machine::get_status));
+            let is_destroyed = |peer: &&Peer| {
+                let is_machine = |index| self.world.settings.format_address(index) == peer.address;
+                !((0..self.machines.len()).any(is_machine)
+                    || statuses.iter().any(|status| status.node_id == peer.node_id))
+            };
+            let membership = self.get_primary_membership();
+            let mut voters = membership.iter().flat_map(Membership::list_voters);
+            let Some(peer) = voters.find(is_destroyed) else {
+                break;
+            };
+            self.world.has_override = true;
+            self.submit_to_primary(AdminCommand::RemoveLostNode(peer.node_id.to_string()));
+            self.run_for(Duration::from_secs(1))?;
+        }
+        Ok(())
     }
 
     fn add_removed_voters(&mut self) {
