@@ -5,6 +5,7 @@
 //! have seen it, in a reply of the primary or in a read on any node.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use waybill_engine::{Epoch, is_same_generation};
 use waybill_replication::{NodeState, NodeStatus};
@@ -26,6 +27,9 @@ pub enum Invariant {
     /// `NoLoss` and `UniqueLsn` also hold for the commits that an asynchronous primary has shown to
     /// no other node. An old or second directory of that primary can break this undetectably.
     NoUnshippedLoss,
+    /// A node that reports a lag has applied all that was acknowledged longer ago than that. Only a
+    /// promotion without a majority, or a clock that stops, can break this.
+    FreshRead,
 }
 
 /// A history without an [`Invariant`].
@@ -67,6 +71,8 @@ struct EpochTree {
     indexes_by_id: BTreeMap<u64, usize>,
     /// The term and the durable log of each machine at its last observation.
     machines: BTreeMap<NodeIndex, (u64, LogEnd)>,
+    /// Each time at which a primary had acknowledged a commit beyond all earlier ones.
+    acknowledgements: Vec<(Duration, LogEnd)>,
     /// The first violation of each invariant.
     violations: BTreeMap<Invariant, String>,
 }
@@ -77,7 +83,13 @@ pub struct History(BTreeMap<u128, EpochTree>);
 
 impl History {
     /// Records the state of the machine at `index`. Call it after each step that can change that.
-    pub fn record_node(&mut self, index: NodeIndex, node: &NodeState, status: &NodeStatus) {
+    pub fn record_node(
+        &mut self,
+        now: Duration,
+        index: NodeIndex,
+        node: &NodeState,
+        status: &NodeStatus,
+    ) {
         let Some((DatabaseId(id), database)) = status.database_id.zip(node.get_database()) else {
             return;
         };
@@ -97,6 +109,11 @@ impl History {
             let has_quorum = (database.get_membership())
                 .is_some_and(|logged| logged.membership.is_synchronous() && logged.lsn < lsn);
             tree.record_exposure(end, index, has_quorum);
+            if node.get_writable().is_ok() {
+                tree.record_acknowledgement(now, end);
+            }
+            let applied = tree.find_log_end(&epochs, database.get_applied_lsn());
+            tree.check_lag(now, index, applied.unwrap_or(end), status.lag);
         }
     }
 
@@ -202,6 +219,34 @@ impl EpochTree {
         }
     }
 
+    /// Orders logs as an election does.
+    fn get_rank(&self, end: LogEnd) -> (u64, Lsn) {
+        (self.records[end.epoch_index].epoch.term, end.lsn)
+    }
+
+    fn record_acknowledgement(&mut self, now: Duration, end: LogEnd) {
+        let last = self.acknowledgements.last();
+        if last.is_none_or(|&(_, last)| self.get_rank(last) < self.get_rank(end)) {
+            self.acknowledgements.push((now, end));
+        }
+    }
+
+    /// `NoLoss` covers a log of a later term than the commit's.
+    fn check_lag(&mut self, now: Duration, index: NodeIndex, applied: LogEnd, lag: Duration) {
+        let count = (self.acknowledgements).partition_point(|&(time, _)| time + lag < now);
+        if let Some(&(time, required)) = self.acknowledgements[..count].last()
+            && self.get_rank(applied) < self.get_rank(required)
+        {
+            let detail = format!(
+                "node {index} reports a lag of {lag:?} at term and LSN {:?}, but {:?} was acknowledged {:?} ago",
+                self.get_rank(applied),
+                self.get_rank(required),
+                now - time
+            );
+            self.add_violation(Invariant::FreshRead, detail);
+        }
+    }
+
     fn record_writable_epoch(&mut self, epoch_index: usize) {
         if !std::mem::replace(&mut self.records[epoch_index].has_accepted_writes, true) {
             for earlier_index in 0..self.records.len() {
@@ -258,7 +303,13 @@ impl EpochTree {
         let is_given_up = (self.list_ends(later.previous).map(|end| end.epoch_index))
             .chain([later_index])
             .any(|index| self.records[index].is_forced && self.is_later(index, epoch_index));
-        if !is_given_up {
+        // A forced promotion keeps uncommitted frames, which a term before it may have replaced.
+        let is_revived = (0..self.records.len()).any(|index| {
+            self.records[index].is_forced
+                && self.is_later(index, later_index)
+                && self.is_ancestor(LogEnd { epoch_index, lsn }, index)
+        });
+        if !(is_given_up || is_revived) {
             let (epoch, later) = (record.epoch, later.epoch);
             let detail = format!("{later:?} accepts writes without LSN {lsn} of {epoch:?}");
             self.add_violation(invariant, detail);

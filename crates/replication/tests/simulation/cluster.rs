@@ -128,6 +128,7 @@ impl Cluster {
             self.start_count,
             &mut self.network,
         )?;
+        process.call_timeout = machine.options.timings.call_timeout;
         process.recover()?;
         (machine.process, machine.failure) = (Some(process), None);
         Ok(())
@@ -171,7 +172,12 @@ impl Cluster {
     fn record_nodes(&mut self) {
         for (index, machine) in self.machines.iter().enumerate() {
             if let Some(process) = &machine.process {
-                (self.history).record_node(index, &process.node, &process.get_status());
+                (self.history).record_node(
+                    self.time.get_time(),
+                    index,
+                    &process.node,
+                    &process.get_status(),
+                );
             }
         }
     }

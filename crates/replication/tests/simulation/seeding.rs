@@ -187,11 +187,14 @@ fn seed_survives_cut_or_bit_flip_at_every_byte() {
     cluster.commit_rows("checkpointed", 2, 10);
     cluster.take_checkpoint(PRIMARY);
     cluster.commit_rows("logged", 1, 10);
-    // Records the new node id of each empty disk.
-    cluster.add_follower(PRIMARY);
+    // With k = 0, each empty disk would add a membership frame to all later seeds.
+    for _ in 0..2 {
+        cluster.add_follower(PRIMARY);
+    }
+    cluster.set_sync_follower_count(1);
     let follower = cluster.add_follower(PRIMARY);
     let byte_count = cluster.machines[follower].link.delivered_bytes;
-    // Each empty disk would otherwise add a membership frame to all later seeds.
+
     cluster.machines[follower].options.declines_vote = true;
     for offset in 0..byte_count {
         for is_cut in [true, false] {

@@ -365,7 +365,8 @@ impl Machine {
             match result {
                 Ok(()) => {
                     let status = process.driver.get_status();
-                    world.history.record_node(self.index, node, &status);
+                    let now = world.get_time();
+                    world.history.record_node(now, self.index, node, &status);
                     if let Some(violation) = world.history.list_violations().next() {
                         return Err(violation.into());
                     }
