@@ -218,14 +218,20 @@ impl Roster<'_> {
         (declines_vote || self.expired_ids.contains(&node_id)) && Some(node_id) != self.candidate_id
     }
 
-    /// Removes the unwilling voters that commits do not need. With asynchronous replication it also
-    /// removes the expired ones, for which a restart would wait.
+    /// Removes the unwilling voters that commits do not need, and the expired ones whose address another
+    /// voter has. With asynchronous replication it removes all expired ones, for which a restart waits.
     fn remove_voters(&self, membership: &mut Membership) {
         let set = &mut membership.current;
         for node_id in Vec::from_iter(set.list_peers().map(|peer| peer.node_id)) {
             let is_spare =
                 self.is_live(node_id) && self.count_live_voters(set) > set.sync_follower_count + 1;
-            if self.is_unusable(node_id) && (is_spare || !set.is_synchronous()) {
+            let address = set.find_voter(node_id).map(|voter| &voter.peer.address);
+            let has_successor = (set.list_peers()).any(|peer| {
+                Some(&peer.address) == address
+                    && peer.node_id != node_id
+                    && self.is_live(peer.node_id)
+            });
+            if self.is_unusable(node_id) && (is_spare || has_successor || !set.is_synchronous()) {
                 set.voters.retain(|voter| voter.peer.node_id != node_id);
             }
         }
