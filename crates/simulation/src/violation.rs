@@ -58,6 +58,7 @@ impl From<InvariantViolation> for Violation {
         let check = match invariant {
             Invariant::SinglePrimary => Check::SinglePrimary,
             Invariant::NoLoss | Invariant::NoUnshippedLoss => Check::NoLoss,
+            Invariant::FreshRead => Check::Freshness,
             Invariant::UniqueLsn => Check::UniqueLsn,
             Invariant::ForcedLoss => Check::ForcedLoss,
         };
