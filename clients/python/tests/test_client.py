@@ -402,3 +402,15 @@ def test_forked_processes_share_no_connection(client, shipments):
             os._exit(exit_status)
     count_scans("parent")
     assert os.waitpid(child_pid, 0)[1] == 0
+
+
+def test_latest_session_sees_the_commits_of_another_client(cluster, client, shipments):
+    with Client(cluster.addresses[1:]) as reader:
+        for index in range(50):
+            lsn = client.commit(Transaction().put(shipments, str(index), Shipment()))
+            session = reader.start_latest_session()
+            if index % 2:
+                assert session.get(shipments, str(index))
+            else:
+                with session.open_snapshot() as snapshot:
+                    assert snapshot.lsn >= lsn

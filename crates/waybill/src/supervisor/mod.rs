@@ -56,6 +56,8 @@ pub struct Cluster {
     has_halted_follower: bool,
     /// Whether the directory holds more followers than were started.
     has_omitted_follower: bool,
+    /// Whether the database was created for this start.
+    is_new: bool,
     connector: Connector,
 }
 
@@ -100,7 +102,9 @@ impl Cluster {
             false => Connector::default(),
         };
         // If only the primary's directory is gone, a new database must not replace it.
-        if !primary_command.data_directory.exists() && !has_followers(&settings.directory)? {
+        let is_new =
+            !primary_command.data_directory.exists() && !has_followers(&settings.directory)?;
+        if is_new {
             create_database(&primary_command.data_directory)?;
         }
         let is_promoted = |&index: &u16| {
@@ -120,6 +124,7 @@ impl Cluster {
             nodes: vec![SupervisedNode::start(primary_command).await?],
             has_halted_follower: false,
             has_omitted_follower: get_follower_directory(follower_count.saturating_add(1)).exists(),
+            is_new,
             connector,
         };
         for index in 1..=follower_count {
@@ -161,7 +166,7 @@ impl Cluster {
         }
     }
 
-    /// Waits until each node has either served with its final k or halted on corruption. Fails if the others are
+    /// Waits until each node has either served with its final voters or halted on corruption. Fails if the others are
     /// stalled while a node is not running, because they may wait for it forever.
     pub async fn wait_until_serving(&self) -> Result<()> {
         let mut nodes: Vec<_> = self.nodes.iter().collect();
@@ -171,7 +176,7 @@ impl Cluster {
             for node in std::mem::take(&mut nodes) {
                 let reason = match fetch_info(&node.address, &self.connector).await {
                     _ if node.has_halted() => continue,
-                    Ok(info) if info.is_serving() && !self.expects_rise(&info) => continue,
+                    Ok(info) if info.is_serving() && !self.expects_change(&info) => continue,
                     Ok(info) => {
                         let [state, progress, lsn] = ["state", "progress", "durable_lsn"]
                             .map(|name| info.get(name).unwrap_or_default());
@@ -198,12 +203,17 @@ impl Cluster {
         }
     }
 
-    /// Returns whether the node with `info` has yet to see k rise to 1, for which enough nodes run.
-    fn expects_rise(&self, info: &Info) -> bool {
-        let running_nodes = self.nodes.iter().filter(|node| !node.has_halted());
-        running_nodes.count() >= MIN_SYNCHRONOUS_NODE_COUNT
-            && !self.get_primary().has_halted()
-            && ["sync_followers", "sync_opt_out"].map(|name| info.get_u64(name)) == [Some(0); 2]
+    /// Returns whether the node with `info` has yet to see a change of voters that the running
+    /// nodes cause: the enrollment of a second node, or the rise of k to 1.
+    fn expects_change(&self, info: &Info) -> bool {
+        let running_count = self.nodes.iter().filter(|node| !node.has_halted()).count();
+        let get_number = |name| info.get_u64(name).unwrap_or(0) as usize;
+        let expects_rise = running_count >= MIN_SYNCHRONOUS_NODE_COUNT
+            && get_number("sync_followers") + get_number("sync_opt_out") == 0;
+        !self.get_primary().has_halted()
+            && (expects_rise
+                || get_number("voter_change_pending") > 0
+                || (self.is_new && get_number("voter_count") < running_count.min(2)))
     }
 
     fn report_stall(&self, reasons: &str) -> Result<()> {

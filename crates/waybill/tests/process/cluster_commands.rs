@@ -171,7 +171,8 @@ fn verify_reports_one_differing_value_at_equal_lsn() {
     let mut original = Node::create_primary("");
     original.kill();
     let mut copy = Node::new(original.disk.take_snapshot(), "");
-    for (value, node) in [&mut original, &mut copy].into_iter().enumerate() {
+    // The copy would follow an original that runs at its start.
+    for (value, node) in [&mut copy, &mut original].into_iter().enumerate() {
         node.start();
         assert_eq!(
             node.connect()

@@ -309,8 +309,8 @@ fn rolling_restart_with_switchovers_loses_no_request_in_either_mode() {
             }
         });
         assert_all_count(&nodes, count);
-        // The restart of a synchronous primary takes one election.
-        let expected_term = 4 + 3 * sync_follower_count as u64;
+        // Each switchover and each restart of a primary takes one election.
+        let expected_term = 7;
         assert_eq!(nodes[0].connect().get_info_number("term"), expected_term);
     }
 }

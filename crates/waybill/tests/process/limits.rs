@@ -273,14 +273,14 @@ fn idle_import_is_aborted_on_all_nodes() {
     let follower = Node::create_follower(&primary.address);
     let mut client = primary.connect();
     // An import's id is the LSN of its first frame, so no round trip can exceed the timeout.
-    client.send(&["IMPORT.BEGIN", "IMPORT.PART 4 0 PUT t import/a 0"]);
-    assert_eq!([client.receive(), client.receive()], ["4", "OK"]);
+    client.send(&["IMPORT.BEGIN", "IMPORT.PART 6 0 PUT t import/a 0"]);
+    assert_eq!([client.receive(), client.receive()], ["6", "OK"]);
 
     wait_until("the import is aborted", || {
         client.get_info_number("open_import_count") == 0
     });
 
-    for request in ["IMPORT.PART 4 1 PUT t import/b 0", "COMMIT - IMPORT 4 1"] {
+    for request in ["IMPORT.PART 6 1 PUT t import/b 0", "COMMIT - IMPORT 6 1"] {
         assert_contains(&client.execute(request), "is not open");
     }
     client.put_rows("later", 1);

@@ -13,6 +13,7 @@ mod exhaustion;
 mod failover;
 mod format_fixtures;
 mod harness;
+mod latest_reads;
 mod limits;
 mod load_commands;
 mod memory;

@@ -221,13 +221,13 @@ fn follower_waits_for_min_lsn_and_refuses_writes() {
     );
     assert!(
         reader
-            .execute("READ MINLSN 4 TIMEOUT 1 GET t a")
-            .starts_with("TRYAGAIN LSN 4 was not reached")
+            .execute("READ MINLSN 6 TIMEOUT 1 GET t a")
+            .starts_with("TRYAGAIN LSN 6 was not reached")
     );
-    reader.send(&["READ MINLSN 4 TIMEOUT 100000 GET t a"]);
-    digest_reader.send(&["DB.DIGEST AT 4"]);
+    reader.send(&["READ MINLSN 6 TIMEOUT 100000 GET t a"]);
+    digest_reader.send(&["DB.DIGEST AT 6"]);
     primary.connect().execute("COMMIT - PUT t a 1 n 1");
-    assert_eq!(reader.receive(), "[4 [[a 4 [n 1]]]]");
+    assert_eq!(reader.receive(), "[6 [[a 6 [n 1]]]]");
     assert_eq!(
         digest_reader.receive(),
         primary.connect().execute("DB.DIGEST")

@@ -43,10 +43,10 @@ fn valkey_cli_commits_and_reads() {
             .join(" ")
     };
     let commit = "COMMIT scan-1 INSERT t SP1 1 s accepted INCR t SP1 n 1";
-    assert_eq!(execute(&primary, commit), "4");
-    assert_eq!(execute(&primary, commit), "4");
-    let read = "READ MINLSN 4 TIMEOUT 100000 GET t SP1";
-    assert_eq!(execute(&follower, read), "4 SP1 4 n 1 s accepted");
+    assert_eq!(execute(&primary, commit), "6");
+    assert_eq!(execute(&primary, commit), "6");
+    let read = "READ MINLSN 6 TIMEOUT 100000 GET t SP1";
+    assert_eq!(execute(&follower, read), "6 SP1 6 n 1 s accepted");
     assert_contains(&execute(&primary, "COMMIT - INSERT t SP1 0"), "CONFLICT");
     assert_contains(&execute(&follower, commit), "READONLY");
     assert_contains(&execute(&follower, "INFO"), "role:follower");

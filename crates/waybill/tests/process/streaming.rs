@@ -145,19 +145,19 @@ fn maxlag_refuses_reads_while_link_is_silent() {
         reader.get_info_number("lag_ms") > 500 && acknowledged_at.elapsed().as_millis() > 500
     });
     assert_contains(&reader.execute("READ MAXLAG 500 GET t a"), "TRYAGAIN");
-    assert_eq!(reader.execute("READ GET t a"), "[4 [[a 4 [n 1]]]]");
+    assert_eq!(reader.execute("READ GET t a"), "[6 [[a 6 [n 1]]]]");
     // The follower may have been promoted.
-    assert_contains(&writer.execute("READ MAXLAG 0 GET t a"), "TRYAGAIN");
-    assert_eq!(writer.execute("READ GET t a"), "[5 [[a 5 [n 2]]]]");
+    assert_contains(&writer.execute("READ MAXLAG 400 GET t a"), "TRYAGAIN");
+    assert_eq!(writer.execute("READ GET t a"), "[7 [[a 7 [n 2]]]]");
 
     proxy.resume();
-    wait_until("the primary accepts MAXLAG 0", || {
-        writer.execute("READ MAXLAG 0 GET t a") == "[5 [[a 5 [n 2]]]]"
+    wait_until("the primary accepts MAXLAG", || {
+        writer.execute("READ MAXLAG 500 GET t a") == "[7 [[a 7 [n 2]]]]"
     });
     wait_until("the follower accepts MAXLAG", || {
         let reply = reader.execute("READ MAXLAG 500 GET t a");
         assert!(
-            reply.starts_with("TRYAGAIN") || reply == "[5 [[a 5 [n 2]]]]",
+            reply.starts_with("TRYAGAIN") || reply == "[7 [[a 7 [n 2]]]]",
             "{reply}"
         );
         reply.starts_with('[')

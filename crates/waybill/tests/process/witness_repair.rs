@@ -2,8 +2,8 @@
 
 use crate::failover::start_cluster;
 use crate::harness::{
-    Load, Node, assert_contains, build_command, flip_bit, generate_puts, overwrite_bytes,
-    run_command, wait_until,
+    Load, Node, assert_contains, build_command, generate_puts, overwrite_bytes, run_command,
+    wait_until,
 };
 use crate::repair::{assert_halts, create_pair, run_repair};
 
@@ -84,6 +84,7 @@ fn single_node_is_repaired_with_consent() {
         let output = run_repair(&node, &node, "").expect_status(1);
         assert_contains(&output.stderr, "--accept-data-loss");
         run_repair(&node, &node, "--accept-data-loss").expect_status(0);
+        assert_contains(&run_repair(&node, &node, "").stdout, "found no damage");
         node.start();
         assert_eq!(node.connect().get_digest(), digest);
     }
@@ -141,15 +142,4 @@ fn repair_reports_the_loss_that_valid_witness_blocks_prove() {
         &output.stdout,
         "gave up the later frames through at least LSN",
     );
-}
-
-#[test]
-fn repair_reports_a_damaged_repaired_end_with_its_remedy() {
-    let mut node = Node::create_primary("");
-    destroy_witness_block(&mut node, 7);
-    run_repair(&node, &node, "--accept-data-loss").expect_status(0);
-    assert_contains(&run_repair(&node, &node, "").stdout, "found no damage");
-    flip_bit(&node.disk.get_data_directory().join("repaired-end"), 20);
-    let output = run_repair(&node, &node, "").expect_status(3);
-    assert_contains(&output.stderr, "delete this file");
 }

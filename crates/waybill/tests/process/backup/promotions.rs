@@ -4,7 +4,7 @@ use rustix::process::Signal;
 
 use crate::failover::wait_for_primary;
 use crate::harness::{
-    BackgroundProcess, Node, Proxy, Repository, assert_contains, build_command, run_command,
+    BackgroundProcess, Disk, Node, Proxy, Repository, assert_contains, build_command, run_command,
     wait_until,
 };
 
@@ -103,6 +103,8 @@ fn forked_history_is_refused_also_behind_jump() {
             primary.connect().put_rows("a/", 1);
         }
         repository.back_up(&primary, "");
+        // The fork would follow an original that runs at its start.
+        primary.kill();
         fork.start();
         let follower = Node::create_follower(&fork.address);
         fork.kill();
@@ -162,10 +164,16 @@ fn later_restore_accepts_no_lsn_of_an_earlier_one_and_its_lossy_promotion() {
 /// successor.
 fn resume_former_primary() -> (Repository, Node, Node) {
     let (repository, mut former) = (Repository::create(), Node::create_primary(""));
-    let mut successor = Node::create_follower(&former.address);
+    let proxy = Proxy::start(&former.address);
+    former.kill();
+    former.arguments = format!("--advertise {}", proxy.address);
+    former.start();
+    let mut successor = Node::create_follower(&proxy.address);
     former.wait_for_info("voter_count", "2");
     successor.assert_same_data(&former);
-    former.kill();
+    // A restart would be an election, so the former primary only pauses, and receives no request.
+    former.send_signal(Signal::STOP);
+    proxy.set_partitioned(true);
     wait_until("the follower is promoted", || {
         let mut connection = successor.connect();
         connection.execute("CLUSTER.PROMOTE ACCEPTLOSS NOMAJORITY");
@@ -174,8 +182,7 @@ fn resume_former_primary() -> (Repository, Node, Node) {
     successor.wait_for_info("state", "serving");
     repository.back_up(&successor, "");
     successor.kill();
-    former.arguments = "--trust-copied-directory".to_owned();
-    former.start();
+    former.send_signal(Signal::CONT);
     former.connect().put_rows("a/", 1);
     (repository, former, successor)
 }
@@ -250,7 +257,8 @@ fn continuous_backup_waits_for_successor_beside_deposed_primary() {
 fn lagging_follower_is_no_fork() {
     let (repository, primary) = (Repository::create(), Node::create_primary(""));
     let upstream = Proxy::start(&primary.address);
-    let follower = Node::create_follower(&upstream.address);
+    // Without a vote, its silence does not make the primary's own state uncertain.
+    let follower = Node::create_follower_on(Disk::create_plain(), &upstream.address, "--no-vote");
     follower.assert_same_data(&primary);
     upstream.pause();
     primary.connect().put_rows("a/", 1);

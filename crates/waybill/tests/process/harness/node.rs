@@ -83,8 +83,9 @@ impl Node {
                 voter_count >= 3 && !has_opt_out && info.contains("sync_followers:0");
             let max_voter_count = if has_opt_out { 5 } else { 3 };
             !expects_rise
+                && info.contains("voter_change_pending:0")
                 && (voter_count >= max_voter_count
-                    || voters.any(|line| line.ends_with(&voter_suffix)))
+                    || voters.any(|line| line.contains(&voter_suffix)))
         });
     }
 
@@ -141,13 +142,16 @@ impl Node {
         self.wait_for_info("state", "serving");
     }
 
-    /// Starts a copied primary that no follower can confirm. Asserts that it waits and advises
-    /// `--trust-copied-directory`, and then passes that flag for one start.
+    /// Starts a copied primary that no follower can confirm. Asserts that it waits, and then passes
+    /// `--trust-copied-directory` for one start.
     #[track_caller]
     pub fn start_unconfirmed_copy(&mut self) {
         const FLAG: &str = "--trust-copied-directory";
         self.spawn();
-        self.wait_for_info("progress", FLAG);
+        wait_until("the copy waits for the flag or for its followers", || {
+            let info = self.connect().execute("INFO");
+            info.contains(FLAG) || info.contains("wait_reason:voters")
+        });
         check_repeatedly(|| assert_contains(&self.connect().execute("TABLE.LIST"), "LOADING"));
         self.kill();
         let arguments = self.arguments.clone();
