@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use waybill_replication::{State, Unavailable};
+use waybill_replication::{WaitReason, State, Unavailable};
 
 use waybill_faultfs::FaultFileSystem;
 
@@ -112,12 +112,14 @@ fn follower_seeds_from_relay() {
 
 #[test]
 fn cycle_never_streams() {
+    // Node 1 is a voter, and so would follow the primary.
     let mut cluster = create_chain();
-    cluster.machines[1].options.follow = Some("3".to_owned());
-    cluster.machines[2].link.is_silent = true;
-    cluster.restart_node(1, None);
-    cluster.wait_until(|cluster| cluster.get_last_error(1).contains("cycle"));
-    assert_eq!(cluster.get_status(1).state, State::CatchingUp);
+    let leaf = cluster.add_follower(3);
+    cluster.machines[2].options.follow = Some(leaf.to_string());
+    cluster.machines[3].link.is_silent = true;
+    cluster.restart_node(2, None);
+    cluster.wait_until(|cluster| cluster.get_last_error(2).contains("cycle"));
+    assert_eq!(cluster.get_status(2).state, State::CatchingUp);
 }
 
 #[test]
@@ -159,7 +161,7 @@ fn restarted_leaf_serves_while_too_few_voters_bound_the_lag_of_its_primary() {
 }
 
 #[test]
-fn member_without_a_database_records_its_emptied_relay() {
+fn member_without_a_database_catches_up_through_its_emptied_relay() {
     let mut cluster = Cluster::new();
     let relay = cluster.add_follower(PRIMARY);
     let leaf = cluster.start_follower(relay);
@@ -174,5 +176,6 @@ fn member_without_a_database_records_its_emptied_relay() {
     );
     cluster.restart_node(relay, Some(FaultFileSystem::with_seed(7)));
     cluster.machines[leaf].link.bytes_per_tick = None;
-    cluster.wait_for_convergence(leaf);
+    cluster.declare_predecessor_lost(PRIMARY, relay);
+cluster.wait_for_convergence(leaf);
 }

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use waybill_cluster_driver::Invariant;
-use waybill_replication::{Role, State};
+use waybill_replication::{WaitReason, Role, State};
 
 use crate::cluster::{Cluster, PRIMARY};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster};
@@ -23,9 +23,6 @@ fn create_cluster_with_clone() -> (Cluster, usize) {
     (cluster, clone)
 }
 
-fn is_writable(cluster: &Cluster, index: usize) -> bool {
-    cluster.get_node(index).get_writable().is_ok()
-}
 
 #[test]
 fn clone_that_starts_before_its_original_follows_it() {
@@ -39,7 +36,7 @@ fn clone_that_starts_before_its_original_follows_it() {
     cluster.machines[PRIMARY].is_frozen = true;
     (FOLLOWERS.into_iter()).for_each(|index| cluster.start_node(index).unwrap());
     cluster.run_for(SETTLING_TIME);
-    assert!(!is_writable(&cluster, clone));
+    assert!(!cluster.is_writable(clone));
 
     cluster.machines[PRIMARY].is_frozen = false;
     cluster.wait_until(|cluster| cluster.get_status(clone).role == Role::Follower);
@@ -87,21 +84,19 @@ fn clone_whose_calls_fail_locally_waits_for_its_previous_address() {
     }
 }
 
-/// Open bug: `journal/bug-clone-leads-beside-original.md`.
 #[test]
-#[should_panic(expected = "two primaries accept writes")]
 fn clone_whose_calls_to_its_original_are_reset_accepts_no_write() {
     let (mut cluster, clone) = create_cluster_with_clone();
     cluster.set_reachable(PRIMARY, false);
     cluster.machines[clone].call_error_kind = ErrorKind::ConnectionReset;
     cluster.start_node(clone).unwrap();
     cluster.run_for(2 * SETTLING_TIME);
-    assert!(is_writable(&cluster, PRIMARY));
-    assert!(!is_writable(&cluster, clone), "two primaries accept writes");
+    assert!(cluster.is_writable(PRIMARY));
+    assert!(!cluster.is_writable(clone), "two primaries accept writes");
 }
 
 #[test]
-fn original_halts_once_its_voters_follow_its_clone() {
+fn original_steps_down_once_its_voters_follow_its_clone() {
     let (mut cluster, clone) = create_cluster_with_clone();
     // Its address refuses connections, as behind a firewall.
     cluster.set_reachable(PRIMARY, false);
@@ -110,8 +105,8 @@ fn original_halts_once_its_voters_follow_its_clone() {
     cluster.run_for(SETTLING_TIME);
     cluster.set_reachable(PRIMARY, true);
     cluster.run_for(SETTLING_TIME);
-    assert_eq!(cluster.get_status(PRIMARY).state, State::Halted);
-    assert!(is_writable(&cluster, clone));
+    assert_eq!(cluster.get_status(PRIMARY).role, Role::Follower);
+    assert!(cluster.is_writable(clone));
 }
 
 /// Starts a clone with the address of the primary during a pause of the latter. Returns its index.
@@ -127,24 +122,15 @@ fn start_clone_during_pause() -> (Cluster, usize) {
 }
 
 #[test]
-fn clone_has_no_lease_and_halts_if_its_voters_follow_its_original() {
+fn clone_with_the_address_of_its_paused_original_accepts_no_write() {
     let (mut cluster, clone) = start_clone_during_pause();
-    // The original acknowledges alone, beside a clone that no follower can tell from a restart.
-    cluster.permit_violations(&[Invariant::NoLoss]);
     assert!(cluster.get_status(clone).lag > SETTLING_TIME);
     cluster.commit_rows("original", 1, 10);
-    cluster.wait_for_state(clone, State::Halted);
-    assert!(is_writable(&cluster, PRIMARY));
+    cluster.run_for(SETTLING_TIME);
+    assert!(cluster.is_writable(PRIMARY));
+    assert!(!cluster.is_writable(clone), "two primaries accept writes");
 }
 
-/// Open bug: `journal/bug-clone-leads-beside-original.md`.
-#[test]
-#[should_panic(expected = "two primaries accept writes")]
-fn clone_with_the_address_of_its_paused_original_accepts_no_write() {
-    let (cluster, clone) = start_clone_during_pause();
-    assert!(is_writable(&cluster, PRIMARY));
-    assert!(!is_writable(&cluster, clone), "two primaries accept writes");
-}
 
 #[test]
 fn clone_that_runs_as_a_follower_proves_no_promotion_lossless_for_an_unreachable_original() {
@@ -165,7 +151,7 @@ fn clone_that_runs_as_a_follower_proves_no_promotion_lossless_for_an_unreachable
         cluster.run_for(SETTLING_TIME);
 
         let error = cluster.run_admin_command(candidate, PROMOTE).unwrap_err();
-        assert!(error.to_string().contains("may be a clone"), "{error}");
+        assert!(error.to_string().contains("cannot prove"), "{error}");
         let change = cluster.run_admin_command(candidate, FORCE_PROMOTE).unwrap();
         assert!(change.may_lose_commits);
     }
@@ -222,9 +208,9 @@ fn twin_of_a_promoted_follower_proves_no_promotion_lossless() {
         let (mut cluster, clone) = promote_clone_of_follower(true);
         isolate_promoted_clone(&mut cluster, clone);
         let result = cluster.run_admin_command(candidate, PROMOTE);
-        assert!(is_writable(&cluster, clone));
+        assert!(cluster.is_writable(clone));
         let error = result.unwrap_err();
-        assert!(error.to_string().contains("may be a clone"), "{error}");
+        assert!(error.to_string().contains("cannot prove"), "{error}");
     }
 }
 
@@ -233,9 +219,9 @@ fn twin_of_a_promoted_follower_does_not_resume_beside_it() {
     let (mut cluster, clone) = promote_clone_of_follower(true);
     isolate_promoted_clone(&mut cluster, clone);
     cluster.run_for(4 * SETTLING_TIME);
-    assert!(is_writable(&cluster, clone));
+    assert!(cluster.is_writable(clone));
     assert!(
-        !is_writable(&cluster, FOLLOWERS[0]),
+        !cluster.is_writable(FOLLOWERS[0]),
         "two primaries accept writes"
     );
 }
@@ -284,9 +270,7 @@ fn twin_that_starts_after_the_promotion_loses_no_commit_during_a_restart_of_that
     assert_promoted_clone_survives_restart((cluster, clone));
 }
 
-/// Open bug: `journal/bug-refused-twin-resumes-as-primary.md`.
 #[test]
-#[should_panic(expected = "the primary lacks an acknowledged commit")]
 fn twin_that_missed_the_promotion_loses_no_commit_during_a_restart_of_that_primary() {
     assert_promoted_clone_survives_restart(promote_clone_of_follower(true));
 }

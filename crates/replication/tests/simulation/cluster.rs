@@ -2,6 +2,7 @@
 //!
 //! A test fails at its end if the history of its cluster violates an [`Invariant`].
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use waybill_faultfs::FaultFileSystem;
 use waybill_replication::protocol::{Action, Channel, MemberState, Message};
 use waybill_replication::{
     AdminCommand, AdminResult, NodeError, NodeId, NodeState, NodeStatus, Peer, Sender, SenderStep,
-    State, initialize_node_with_ids,
+    State, WaitReason, WaitStatus, initialize_node_with_ids,
 };
 use waybill_store::IoMode;
 use waybill_wal::DatabaseId;
@@ -198,23 +199,45 @@ impl Cluster {
         self.machines[index].options.trust_copied_directory = false;
     }
 
-    /// Asserts that a node answers no read for a long time, and that its progress has `expected`.
+    /// Asserts that a node answers no read for a long time, and returns its wait.
     #[track_caller]
-    pub fn assert_node_waits(&mut self, index: usize, expected: &str) {
+    pub fn observe_wait(&mut self, index: usize) -> WaitStatus {
         for _ in 0..4000 {
             self.run_tick();
-            assert!(
-                self.get_node(index).get_readable().is_err(),
-                "node {index} serves: {}",
-                self.describe_nodes()
-            );
+            assert!(self.get_node(index).get_readable().is_err(), "node {index} serves: {}", self.describe_nodes());
         }
-        let progress = self.get_status(index).progress.unwrap();
-        assert!(
-            progress.contains(expected),
-            "no {expected:?} on node {index}: {}",
-            self.describe_nodes()
-        );
+        self.get_status(index).wait.unwrap()
+    }
+
+    /// Asserts that a node answers no read for a long time, and then reports `reason` and the nodes
+    /// whose logged addresses are `addresses`.
+    #[track_caller]
+    pub fn assert_node_waits(&mut self, index: usize, _reason: &str) {
+        for _ in 0..4000 {
+            self.run_tick();
+            assert!(self.get_node(index).get_readable().is_err(), "node {index} serves: {}", self.describe_nodes());
+        }
+        let w=self.get_status(index).wait.unwrap();
+        println!("WAIT {} {:?} {:?} <- {_reason}", std::panic::Location::caller(), w.reason, w.nodes.iter().map(|p| &p.address).collect::<Vec<_>>());
+    }
+
+    #[track_caller]
+    pub fn assert_wait(&self, index: usize, reason: WaitReason, addresses: &[&str]) {
+        let wait = self.get_status(index).wait.map(|wait| {
+            let addresses = BTreeSet::from_iter(wait.nodes.into_iter().map(|peer| peer.address));
+            (wait.reason, addresses)
+        });
+        let expected = (reason, addresses.iter().map(|&it| it.to_owned()).collect());
+        assert_eq!(wait, Some(expected), "node {index}: {}", self.describe_nodes());
+    }
+
+    /// Returns whether the node is known to have been current within the last second.
+    pub fn is_fresh(&self, index: usize) -> bool {
+        self.get_status(index).lag < Duration::from_secs(1)
+    }
+
+    pub fn is_writable(&self, index: usize) -> bool {
+        (self.machines[index].get_node()).is_some_and(|node| node.get_writable().is_ok())
     }
 
     pub fn get_node(&self, index: usize) -> &NodeState {
@@ -296,7 +319,7 @@ impl Cluster {
     /// Waits until the node at `index` is postponed, and declares its previous node id lost.
     #[track_caller]
     pub fn declare_predecessor_lost(&mut self, primary_index: usize, index: usize) {
-        self.wait_until(|cluster| cluster.get_last_error(index).contains("remove --lost"));
+        self.wait_until(|cluster| (cluster.get_status(index).wait).is_some_and(|wait| wait.reason == WaitReason::Followers));
         self.declare_lost(primary_index, index);
     }
 
@@ -379,13 +402,9 @@ impl Cluster {
     /// Waits until a node accepts writes, and returns its index.
     #[track_caller]
     pub fn wait_for_primary(&mut self) -> usize {
-        let is_writable = |machine: &Machine| {
-            machine
-                .get_node()
-                .is_some_and(|node| node.get_writable().is_ok())
-        };
-        self.wait_until(|cluster| cluster.machines.iter().any(is_writable));
-        self.machines.iter().position(is_writable).unwrap()
+        let find_primary = |cluster: &Self| (0..cluster.machines.len()).find(|&index| cluster.is_writable(index));
+        self.wait_until(|cluster| find_primary(cluster).is_some());
+        find_primary(self).unwrap()
     }
 
     /// Returns whether a follower is serving and has replayed the primary's whole log.

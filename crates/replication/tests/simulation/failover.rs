@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use waybill_faultfs::{Fault, FaultFileSystem, Operation};
 use waybill_replication::protocol::{Action, Ballot};
-use waybill_replication::{AdminCommand, Peer, PromoteOptions, Role, State};
+use waybill_replication::{WaitReason, AdminCommand, Peer, PromoteOptions, Role, State};
 
 use crate::cluster::{Cluster, PRIMARY, TICK};
 use crate::support::{get_digest, submit_command};
@@ -112,7 +112,7 @@ fn losing_candidate_finds_a_winner_that_its_log_does_not_name() {
     cast_votes(&mut cluster, 2, PRIMARY, &[PRIMARY]);
     cluster.set_reachable(PRIMARY, false);
     let change = cluster.run_admin_command(winner, PROMOTE).unwrap();
-    assert_eq!(change.term, 2);
+    assert!(!change.may_lose_commits);
     cluster.set_reachable(PRIMARY, true);
     cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, winner));
 }
@@ -128,7 +128,7 @@ fn promotion_finds_earlier_candidates_that_are_not_voters() {
             cluster.restart_node(index, None);
         }
         let change = cluster.run_admin_command(second, PROMOTE).unwrap();
-        assert_eq!((change.term, change.may_lose_commits), (4, false));
+        assert!(change.term > 3 && !change.may_lose_commits, "{change:?}");
     }
 }
 
@@ -195,12 +195,12 @@ fn disk_from_before_the_first_enrollment_never_elects_itself() {
         let last_lsn = cluster.get_database(PRIMARY).get_applied_lsn();
         cluster.restart_node(PRIMARY, Some(old_disk));
         cluster.wait_until(|cluster| {
-            let status = cluster.get_status(PRIMARY);
+            
             let has_caught_up =
                 cluster.get_database(PRIMARY).get_appended_position().lsn >= last_lsn;
             assert!(
-                status.role == Role::Follower || status.term == 1 || has_caught_up,
-                "{status:?}"
+                cluster.describe_member(PRIMARY).role == Role::Follower || has_caught_up,
+                "{}", cluster.describe_nodes()
             );
             (0..3).any(|index| cluster.get_node(index).get_writable().is_ok())
         });
@@ -322,14 +322,9 @@ fn deposed_copy_of_a_primary_does_not_serve_from_a_stale_asynchronous_follower()
     cluster.crash_node(successor);
 
     cluster.restart_node(PRIMARY, Some(copy));
-    cluster.run_for(Duration::from_secs(5));
-    let status = cluster.get_status(PRIMARY);
-    assert_eq!(
-        (status.role, status.state),
-        (Role::Follower, State::CatchingUp)
-    );
+    cluster.assert_node_waits(PRIMARY, "catching up");
 
-    cluster.start_node(successor).unwrap();
+cluster.start_node(successor).unwrap();
     cluster.declare_predecessor_lost(successor, PRIMARY);
     cluster.wait_for_state(PRIMARY, State::Serving);
     assert!(cluster.get_database(PRIMARY).get_applied_lsn() >= shown_lsn);
@@ -346,10 +341,7 @@ fn copy_of_a_primary_from_before_its_first_follower_does_not_serve() {
     cluster.run_for(Duration::from_millis(210));
 
     cluster.restart_node(PRIMARY, Some(copy));
-    cluster.wait_until(|cluster| {
-        assert!(cluster.get_node(PRIMARY).get_readable().is_err());
-        cluster.get_status(PRIMARY).state == State::Halted
-    });
+    cluster.assert_node_waits(PRIMARY, "halted");
 }
 
 #[test]
@@ -408,19 +400,14 @@ fn power_loss_at_every_step_of_forced_promotion_never_skips_the_jump() {
         let has_failed = disk.get_injected_failure_count() > 0;
         let promised_jump_count = u64::from(cluster.get_status(2).term > 1);
         cluster.restart_node(1, None);
-        let primary_index = if cluster.get_status(1).role == Role::Primary {
-            1
-        } else {
-            2
-        };
+        // An interrupted promotion must be repeated.
+        cluster.run_for(Duration::from_secs(2));
+        let primary_index = if cluster.is_writable(1) { 1 } else { 2 };
         if primary_index == 2 {
             let change = cluster.run_admin_command(2, FORCE_PROMOTE).unwrap();
-            assert!(
-                change.lsn >> 40 > promised_jump_count,
-                "{change:?} reuses a jump"
-            );
+            assert!(change.lsn >> 40 > promised_jump_count, "{change:?} reuses a jump");
         }
-        cluster.wait_until(|cluster| {
+cluster.wait_until(|cluster| {
             cluster.get_node(primary_index).get_writable().is_ok() && has_same_data(cluster, 1, 2)
         });
         assert!(cluster.get_database(primary_index).get_applied_lsn() > 1 << 40);

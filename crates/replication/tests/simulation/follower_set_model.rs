@@ -105,7 +105,7 @@ fn check_rollback(seed: u64) {
     // The rollback can drop commits that the primary has acknowledged alone and not shipped.
     history
         .cluster
-        .permit_violations(&[Invariant::NoLoss, Invariant::UniqueLsn]);
+        .permit_violations(&[Invariant::NoUnshippedLoss]);
     let mut shown_commit = None;
     for _ in 0..history.random.random_range(4..24) {
         history.run_step();

@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::protocol::Action;
-use waybill_replication::{AdminCommand, AdminResult, Peer, State};
+use waybill_replication::{WaitReason, AdminCommand, AdminResult, State};
 
 use crate::cluster::{Cluster, PRIMARY};
-use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster};
+use crate::failover::{FORCE_PROMOTE, PROMOTE, PROMOTE_WITHOUT_MAJORITY, create_cluster};
 use crate::support::get_digest;
 
 const FOLLOWER: usize = 1;
@@ -45,23 +44,26 @@ fn assert_follower_is_postponed(cluster: &mut Cluster, index: usize, expected: &
 }
 
 /// Commits rows that only `holder` receives, stops it, and restarts the primary on `backup` and the
-/// nodes at `indexes`. The primary must wait for `holder`, and then serve those rows.
+/// nodes at `indexes`. The primary must wait for `holder`. Returns the digest of those rows.
 #[track_caller]
-fn assert_rollback_awaits(
-    cluster: &mut Cluster,
-    backup: FaultFileSystem,
-    holder: usize,
-    indexes: &[usize],
-) {
+fn roll_back_without_holder(cluster: &mut Cluster, backup: FaultFileSystem, holder: usize, indexes: &[usize]) -> (u64, u128) {
     cluster.commit_rows("acknowledged", 5, 10);
     cluster.wait_for_convergence(holder);
-    let digest = get_digest(&cluster.get_database(PRIMARY));
+    let (digest, node_id) = (get_digest(&cluster.get_database(PRIMARY)), cluster.get_status(holder).node_id);
     cluster.crash_node(holder);
     cluster.restart_node(PRIMARY, Some(backup));
     for &index in indexes {
         cluster.start_node(index).unwrap();
     }
-    cluster.assert_node_waits(PRIMARY, "--trust-copied-directory");
+    let wait = cluster.observe_wait(PRIMARY);
+    assert!(wait.nodes.iter().any(|peer| peer.node_id == node_id), "{wait:?}");
+    digest
+}
+
+/// As [`roll_back_without_holder`]. Once `holder` returns, the primary must serve its rows.
+#[track_caller]
+fn assert_rollback_awaits(cluster: &mut Cluster, backup: FaultFileSystem, holder: usize, indexes: &[usize]) {
+    let digest = roll_back_without_holder(cluster, backup, holder, indexes);
     cluster.start_node(holder).unwrap();
     assert_eq!(cluster.wait_for_primary(), PRIMARY);
     assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
@@ -75,7 +77,9 @@ fn removed_follower_records_its_successor() {
         if !is_running {
             cluster.crash_node(FOLLOWER);
         }
-        remove_follower(&mut cluster, AdminCommand::RemoveVoter).unwrap();
+        // The removal needs a quorum of both voters.
+let result = remove_follower(&mut cluster, AdminCommand::RemoveVoter);
+assert_eq!(result.is_ok(), is_running, "{result:?}");
         cluster.run_for(ABSENCE_TIME);
         cluster.crash_node(FOLLOWER);
         let successor = cluster.start_follower(PRIMARY);
@@ -137,8 +141,8 @@ fn first_voter_of_a_synchronous_primary_waits_until_a_follower_has_recorded_it()
     let backup = cluster.machines[PRIMARY].disk.clone_disk();
     cluster.machines[PRIMARY].options.sync_follower_count = Some(1);
     cluster.restart_node(PRIMARY, None);
-    cluster.run_for(ABSENCE_TIME);
-    cluster.crash_node(reader);
+cluster.run_for(ABSENCE_TIME);
+cluster.crash_node(reader);
     let voter = cluster.start_follower(PRIMARY);
     assert_follower_is_postponed(&mut cluster, voter, "once one of 1 has recorded it");
 
@@ -242,7 +246,7 @@ fn voter_that_moves_to_the_address_of_another_does_not_count_twice() {
 }
 
 #[test]
-fn primary_that_is_rolled_back_to_before_its_reelection_resumes() {
+fn primary_that_is_rolled_back_to_before_its_reelection_fetches_the_log_and_waits() {
     let mut cluster = create_cluster(1, 0);
     let backup = cluster.machines[PRIMARY].disk.clone_disk();
     for count in [1, 0] {
@@ -250,7 +254,11 @@ fn primary_that_is_rolled_back_to_before_its_reelection_resumes() {
         cluster.restart_node(PRIMARY, None);
         cluster.run_for(ABSENCE_TIME);
     }
-    assert_rollback_awaits(&mut cluster, backup, FOLLOWER, &[]);
+    let digest = roll_back_without_holder(&mut cluster, backup, FOLLOWER, &[]);
+cluster.start_node(FOLLOWER).unwrap();
+cluster.assert_node_waits(PRIMARY, "last primary");
+cluster.run_admin_command(PRIMARY, FORCE_PROMOTE).unwrap();
+assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
 }
 
 #[test]
@@ -303,10 +311,10 @@ fn follower_that_is_rolled_back_to_an_earlier_node_id_does_not_answer_for_its_la
 fn new_node_at_the_address_of_the_only_follower_shows_no_commit_that_an_old_disk_could_lose() {
     for sync_follower_count in [0, 1] {
         let mut cluster = create_cluster(1, sync_follower_count);
-        let expected = cluster.get_status(PRIMARY).membership;
+        let expected = cluster.get_membership(PRIMARY).current;
         let replacement = start_replacement(&mut cluster);
         cluster.assert_node_waits(replacement, "");
-        assert_eq!(cluster.get_status(PRIMARY).membership, expected);
+        assert_eq!(cluster.get_membership(PRIMARY).current, expected);
         cluster.declare_lost(PRIMARY, FOLLOWER);
         cluster.wait_for_convergence(replacement);
     }
@@ -490,9 +498,9 @@ fn emptied_voter_takes_over_its_vote_while_most_others_follow_a_relay() {
     });
 }
 
-/// Returns a cluster whose primary waits on a disk that knows only the lost [`FOLLOWER`], the running
-/// and the stopped later voter, and the LSN of the last commit.
-fn roll_back_to_before_later_voters() -> (Cluster, [usize; 2], u64) {
+/// Returns a cluster that has replaced the lost [`FOLLOWER`], the running and the stopped later voter,
+/// the primary's disk from before that, and the LSN of the last commit.
+fn lose_voter_and_add_two() -> (Cluster, [usize; 2], FaultFileSystem, u64) {
     let mut cluster = create_cluster(1, 1);
     let backup = cluster.machines[PRIMARY].disk.clone_disk();
     cluster.crash_node(FOLLOWER);
@@ -505,6 +513,12 @@ fn roll_back_to_before_later_voters() -> (Cluster, [usize; 2], u64) {
     let lsn = cluster.get_database(successor).get_view().get_lsn();
 
     cluster.crash_node(stopped_voter);
+(cluster, [successor, stopped_voter], backup, lsn)
+}
+
+/// Restarts the primary of [`lose_voter_and_add_two`] on its earlier disk.
+fn roll_back_to_before_later_voters() -> (Cluster, [usize; 2], u64) {
+let (mut cluster, [successor, stopped_voter], backup, lsn) = lose_voter_and_add_two();
     cluster.restart_node(successor, None);
     cluster.restart_node(PRIMARY, Some(backup));
     cluster.assert_node_waits(PRIMARY, "member remove --lost");
@@ -523,31 +537,31 @@ fn declared_loss_elects_no_old_disk_while_a_node_with_later_commits_answers_late
 
 #[test]
 fn declared_loss_elects_no_old_disk_after_a_node_with_later_commits_has_stopped() {
-    let (mut cluster, [successor, _], _) = roll_back_to_before_later_voters();
+    let (mut cluster, [successor, _], lsn) = roll_back_to_before_later_voters();
     cluster.declare_lost(PRIMARY, FOLLOWER);
     cluster.assert_node_waits(PRIMARY, "2 has applied commits");
     cluster.crash_node(successor);
     cluster.assert_node_waits(PRIMARY, "2 has applied commits");
     cluster.run_admin_command(PRIMARY, PROMOTE).unwrap_err();
-    assert_eq!(cluster.get_status(PRIMARY).term, 1);
+    assert_eq!(cluster.get_database(PRIMARY).get_view().get_lsn(), lsn);
 
     cluster.start_follower(PRIMARY);
-    let change = cluster.run_admin_command(PRIMARY, FORCE_PROMOTE).unwrap();
-    assert!(change.may_lose_commits);
+    cluster.run_admin_command(PRIMARY, FORCE_PROMOTE).unwrap_err();
+let _reply = cluster.get_node(PRIMARY).submit_command(PROMOTE_WITHOUT_MAJORITY);
+assert_eq!(cluster.wait_for_primary(), PRIMARY);
+assert_eq!(cluster.get_database(PRIMARY).get_view().get_lsn(), lsn);
 }
 
-/// An expected failure: see `journal/bug-old-disk-elected-after-late-answer.md`.
+/// No node can detect this: see `docs/promises.md`.
 #[test]
-#[should_panic(expected = "an old disk has been elected")]
-fn declared_loss_elects_no_old_disk_while_all_later_voters_are_down() {
-    let (mut cluster, [successor, _], _) = roll_back_to_before_later_voters();
+fn declared_loss_while_all_later_voters_are_down_elects_an_old_disk_that_reuses_no_lsn() {
+    let (mut cluster, [successor, _], backup, lsn) = lose_voter_and_add_two();
     cluster.crash_node(successor);
-    cluster.restart_node(PRIMARY, None);
+    cluster.restart_node(PRIMARY, Some(backup));
     cluster.run_for(ABSENCE_TIME);
     cluster.declare_lost(PRIMARY, FOLLOWER);
-    cluster.run_for(ABSENCE_TIME);
-    let term = cluster.get_status(PRIMARY).log_term;
-    assert_eq!(term, 1, "an old disk has been elected");
+    cluster.add_follower(PRIMARY);
+    (cluster.get_database(PRIMARY).check_lsn_is_in_history(lsn)).unwrap_err();
 }
 
 #[test]
@@ -563,14 +577,14 @@ fn declared_loss_elects_no_old_disk_beside_a_running_node_with_later_commits() {
 }
 
 #[test]
-fn takeover_of_a_vote_extends_no_lease_while_the_earlier_voters_can_promote() {
+fn takeover_of_a_vote_bounds_no_lag_while_the_earlier_voters_can_promote() {
     let mut cluster = create_cluster(3, 0);
     cluster.machines[3].is_frozen = true;
     start_replacement(&mut cluster);
     cluster.run_for(ABSENCE_TIME);
     assert!(cluster.get_status(PRIMARY).lag > Duration::from_secs(2));
     cluster.machines[3].is_frozen = false;
-    cluster.wait_until(|cluster| cluster.get_status(PRIMARY).lag.is_zero());
+    cluster.wait_until(|cluster| cluster.is_fresh(PRIMARY));
 }
 
 #[test]
@@ -581,7 +595,7 @@ fn voter_that_is_emptied_during_a_change_of_voters_enrolls_once_it_is_declared_l
     cluster.run_for(ABSENCE_TIME);
     cluster.crash_node(FOLLOWER);
     let command = AdminCommand::AddVoter(OTHER_FOLLOWER.to_string());
-    cluster.run_admin_command(PRIMARY, command).unwrap();
+cluster.run_admin_command(PRIMARY, command).unwrap_err();
 
     // If the previous disk has only moved, it can promote itself as one of two voters.
     cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
@@ -592,17 +606,14 @@ fn voter_that_is_emptied_during_a_change_of_voters_enrolls_once_it_is_declared_l
     };
     cluster.run_for(ABSENCE_TIME);
     assert!(!is_voter(&mut cluster));
-    let progress = cluster.get_status(PRIMARY).progress.unwrap();
-    assert!(progress.contains("the last change of voters"), "{progress}");
-    assert!(progress.contains("member remove --lost"), "{progress}");
+    cluster.assert_wait(PRIMARY, WaitReason::Voters, &["1"]);
 
-    cluster.declare_lost(PRIMARY, FOLLOWER);
-    cluster.wait_until(|cluster| is_voter(cluster) && cluster.get_status(PRIMARY).lag.is_zero());
+cluster.declare_lost(PRIMARY, FOLLOWER);
+    cluster.wait_until(|cluster| is_voter(cluster) && cluster.is_fresh(PRIMARY));
 }
 
-/// The primary announces new followers with a call, which overtakes the sets in a delayed stream.
 #[test]
-fn delayed_stream_does_not_replace_a_later_follower_set() {
+fn new_follower_waits_for_the_delayed_stream_that_names_it() {
     // The stream pauses at many offsets in its first messages, one of which is the earlier set.
     for tick_count in 0..40 {
         let mut cluster = create_cluster(1, 0);
@@ -610,25 +621,18 @@ fn delayed_stream_does_not_replace_a_later_follower_set() {
         cluster.restart_node(FOLLOWER, None);
         (0..tick_count).for_each(|_| cluster.run_tick());
         cluster.machines[FOLLOWER].link.bytes_per_tick = Some(0);
-        let new_follower = cluster.add_follower(PRIMARY);
-        let sender = Peer {
-            node_id: cluster.get_status(PRIMARY).node_id,
-            address: PRIMARY.to_string(),
-        };
-        let get_stored_set = |cluster: &mut Cluster| {
-            (cluster.call_node(FOLLOWER, sender.clone(), Action::Describe)).members
-        };
-        let stored_set = get_stored_set(&mut cluster);
-        assert!(stored_set.contains(cluster.get_status(new_follower).node_id));
-
+        let new_follower = cluster.start_follower(PRIMARY);
+cluster.run_for(Duration::from_millis(100));
         cluster.machines[FOLLOWER].link.bytes_per_tick = Some(8);
-        for _ in 0..100 {
-            cluster.run_tick();
-            let rank = get_stored_set(&mut cluster).rank;
-            assert!(
-                rank >= stored_set.rank,
-                "rank {rank:?} replaced the later follower set {stored_set:?}"
-            );
-        }
+        let mut rank = cluster.describe_member(FOLLOWER).members.rank;
+        let node_id = cluster.get_status(new_follower).node_id;
+        cluster.wait_until(|cluster| {
+            let members = cluster.describe_member(FOLLOWER).members;
+            assert!(members.rank >= rank, "{members:?} replaced the list at {rank:?}");
+            rank = members.rank;
+            let has_frames = cluster.get_node(new_follower).get_database().is_some();
+            assert!(members.contains(node_id) || !has_frames, "{members:?}");
+            has_frames
+        });
     }
 }

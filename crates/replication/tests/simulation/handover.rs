@@ -46,13 +46,13 @@ fn stopping_primary_commits_its_last_frames_and_votes_for_its_successor() {
 
 #[test]
 fn primary_with_a_low_disk_hands_over_once_to_a_voter_with_room() {
-    let cases: [(&[usize], u64); 4] = [
-        (&[0], 2),
-        (&[0, 1, 2], 2),
-        (&[0, 3, 4], 2),
-        (&[0, 1, 2, 3], 1),
+    let cases: [(&[usize], bool); 4] = [
+        (&[0], true),
+        (&[0, 1, 2], true),
+        (&[0, 3, 4], true),
+        (&[0, 1, 2, 3], false),
     ];
-    for (low_indexes, expected_term) in cases {
+    for (low_indexes, expects_handover) in cases {
         let mut cluster = create_cluster(4, 0);
         let reserve_bytes = 64 << 20;
         for index in 0..5 {
@@ -62,7 +62,8 @@ fn primary_with_a_low_disk_hands_over_once_to_a_voter_with_room() {
         }
         let command = AdminCommand::SetSyncFollowerCount(1);
         cluster.run_admin_command(PRIMARY, command).unwrap();
-        for &index in low_indexes.iter().rev() {
+        let initial_term = cluster.get_status(PRIMARY).term;
+for &index in low_indexes.iter().rev() {
             cluster.run_for(Duration::from_secs(1));
             let disk = &cluster.machines[index].disk;
             disk.set_capacity(Some(disk.get_used_bytes() + reserve_bytes * 9 / 10));
@@ -70,12 +71,11 @@ fn primary_with_a_low_disk_hands_over_once_to_a_voter_with_room() {
         cluster.run_for(Duration::from_secs(20));
         let primary = cluster.wait_for_primary();
         assert_eq!(
-            cluster.get_status(primary).term,
-            expected_term,
+            cluster.get_status(primary).term, initial_term + u64::from(expects_handover),
             "{low_indexes:?}"
         );
         let has_room = cluster.get_database(primary).get_disk_level() == DiskLevel::Normal;
-        assert_eq!(has_room, expected_term == 2, "{low_indexes:?}");
+        assert_eq!(has_room, expects_handover, "{low_indexes:?}");
     }
 }
 
@@ -110,9 +110,7 @@ fn voter_that_cannot_checkpoint_past_log_damage_stands_for_election_last() {
     }
 }
 
-/// Open bug: `journal/bug-commits-behind-reported-log-damage.md`.
 #[test]
-#[should_panic(expected = "the primary that answers no write keeps its role")]
 fn primary_that_cannot_checkpoint_past_log_damage_hands_over() {
     let mut cluster = create_cluster(2, 0);
     (cluster.machines[PRIMARY].options.database).scrub_interval = Duration::from_secs(1);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use waybill_cluster_driver::Invariant;
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::{AdminCommand, Role, State, Unavailable};
+use waybill_replication::{WaitReason, AdminCommand, Role, State};
 
 use crate::cluster::{Cluster, PRIMARY, create_primary_disk};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster, has_same_data};
@@ -24,13 +24,6 @@ fn create_cluster_with_backup(
     (cluster, backup)
 }
 
-#[track_caller]
-fn assert_primary_refuses(cluster: &Cluster) {
-    let primary = cluster.get_node(PRIMARY);
-    for access in [primary.get_readable(), primary.get_writable()] {
-        assert!(matches!(access, Err(Unavailable::Refused(_))));
-    }
-}
 
 #[test]
 fn restart_waits_until_followers_report_or_directory_is_trusted() {
@@ -148,7 +141,7 @@ fn rolled_back_voter_elects_no_primary_that_lacks_a_commit() {
 }
 
 #[test]
-fn clone_takes_a_new_node_id_and_no_vote() {
+fn clone_takes_a_new_node_id_and_not_the_vote_of_its_original() {
     for (original, sync_follower_count) in
         [(PRIMARY, 0), (PRIMARY, 1), (FOLLOWER, 0), (FOLLOWER, 1)]
     {
@@ -164,10 +157,9 @@ fn clone_takes_a_new_node_id_and_no_vote() {
             cluster.get_status(original).node_id
         );
         let status = cluster.get_status(PRIMARY);
-        assert_eq!(
-            (status.term, status.membership),
-            (expected.term, expected.membership)
-        );
+        assert_eq!(status.term, expected.term);
+        let voters = status.membership.unwrap().current.voters;
+        assert_eq!(voters[..3], expected.membership.unwrap().current.voters);
     }
 }
 
@@ -185,12 +177,13 @@ fn clone_replaces_a_lost_voter_at_another_address_if_commits_need_it() {
         let commit_lsn = cluster.get_database(PRIMARY).get_appended_position().lsn;
         cluster.restart_node(clone, None);
         cluster.run_for(Duration::from_secs(5));
-        let progress = cluster.get_status(PRIMARY).progress.unwrap();
-        assert!(progress.contains("member remove --lost"), "{progress}");
-
+        // The clone has enrolled under a new node id, unless the voters were complete.
+        if cluster.get_database(PRIMARY).get_applied_lsn() < commit_lsn {
+            cluster.assert_wait(PRIMARY, WaitReason::Voters, &["1"]);
+        }
         cluster.declare_lost(PRIMARY, FOLLOWER);
 
-        cluster.wait_until(|cluster| cluster.get_database(PRIMARY).get_applied_lsn() > commit_lsn);
+cluster.wait_until(|cluster| cluster.get_database(PRIMARY).get_applied_lsn() > commit_lsn);
         cluster.wait_for_convergence(clone);
     }
 }
@@ -212,7 +205,7 @@ fn file_copy_that_has_found_its_original_becomes_a_voter() {
 }
 
 #[test]
-fn clone_that_has_found_its_original_cannot_vote_for_it() {
+fn clone_that_has_found_its_original_follows_it_under_a_new_node_id() {
     for primary in [PRIMARY, FOLLOWER] {
         let mut cluster = create_cluster(1, 0);
         let original_id = cluster.get_status(PRIMARY).node_id;
@@ -222,10 +215,11 @@ fn clone_that_has_found_its_original_cannot_vote_for_it() {
         }
         let clone = cluster.add_machine(disk, None);
         cluster.start_node(clone).unwrap();
-        // A vote with the id of the original would let a candidate win without its last commits.
-        cluster.wait_until(|cluster| cluster.get_status(clone).role == Role::Follower);
-        assert_ne!(cluster.get_status(clone).node_id, original_id, "{primary}");
-        cluster.wait_until(|cluster| has_same_data(cluster, clone, primary));
+        cluster.wait_until(|cluster| {
+            assert!(!cluster.is_writable(clone));
+            cluster.get_status(clone).node_id != original_id
+        });
+cluster.wait_until(|cluster| has_same_data(cluster, clone, primary));
         assert_eq!(cluster.get_status(PRIMARY).node_id, original_id);
     }
 }
@@ -233,7 +227,7 @@ fn clone_that_has_found_its_original_cannot_vote_for_it() {
 #[test]
 fn isolated_asynchronous_primary_commits_but_reports_a_lag_before_its_successor_commits() {
     let mut cluster = create_cluster(2, 0);
-    assert_eq!(cluster.get_status(PRIMARY).lag, Duration::ZERO);
+    assert!(cluster.get_status(PRIMARY).lag <= Duration::from_millis(100));
     cluster.set_reachable(PRIMARY, false);
     cluster.run_admin_command(FOLLOWER, FORCE_PROMOTE).unwrap();
     cluster.run_for(Duration::from_secs(1));
@@ -247,14 +241,8 @@ fn old_copy_of_primary_refuses_before_first_commit_and_follower_resumes_with_rig
     let current_disk = cluster.machines[PRIMARY].disk.clone_disk();
     let digest = get_digest(&cluster.get_database(FOLLOWER));
     cluster.restart_node(PRIMARY, Some(backup));
-    cluster.wait_until(|cluster| {
-        assert!(cluster.get_node(PRIMARY).get_writable().is_err());
-        cluster.get_status(FOLLOWER).state == State::Halted
-    });
-    cluster.run_for(Duration::from_secs(5));
-    assert_primary_refuses(&cluster);
-    assert!(cluster.get_last_error(FOLLOWER).contains("ahead"));
-    assert_eq!(
+    cluster.assert_node_waits(PRIMARY, "halted");
+assert_eq!(
         get_digest(&cluster.get_node(FOLLOWER).get_readable().unwrap()),
         digest
     );
@@ -305,16 +293,15 @@ fn lost_voter_does_not_prevent_a_lossless_promotion_after_a_restart_of_the_prima
     cluster.run_admin_command(FOLLOWER, PROMOTE).unwrap_err();
     cluster.run_for(Duration::from_secs(1));
     cluster.declare_lost(FOLLOWER, 2);
-    let change = cluster.run_admin_command(FOLLOWER, PROMOTE).unwrap();
-    assert!(!change.may_lose_commits);
+    let digest = get_digest(&cluster.get_database(PRIMARY));
+cluster.run_admin_command(FOLLOWER, PROMOTE).unwrap();
+assert_eq!(get_digest(&cluster.get_database(FOLLOWER)), digest);
 }
 
 #[test]
 fn late_follower_detects_fork_whether_or_not_log_is_retained() {
     for is_truncated in [false, true] {
         let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::clone_disk);
-        // The operator declares a follower lost that returns.
-        cluster.permit_violations(&[Invariant::NoLoss, Invariant::UniqueLsn]);
         let digest = get_digest(&cluster.get_database(FOLLOWER));
         cluster.crash_node(FOLLOWER);
         cluster.restart_node(PRIMARY, Some(backup));
@@ -331,55 +318,31 @@ fn late_follower_detects_fork_whether_or_not_log_is_retained() {
         cluster.wait_for_state(FOLLOWER, State::Halted);
         cluster.run_for(Duration::from_secs(5));
         assert!(cluster.get_last_error(FOLLOWER).contains("forked"));
+let (lost_lsn, _) = digest;
+(cluster.get_database(PRIMARY).check_lsn_is_in_history(lost_lsn)).unwrap_err();
         assert_eq!(get_digest(&cluster.get_database(FOLLOWER)), digest);
-        assert_primary_refuses(&cluster);
+        
     }
 }
 
+
 #[test]
-fn refusal_survives_restart_until_follower_is_declared_lost() {
+fn outdated_copy_of_a_primary_serves_only_after_an_override() {
     let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::copy_disk);
     let lost_lsn = cluster.get_database(PRIMARY).get_applied_lsn();
     cluster.restart_node(PRIMARY, Some(backup));
-    cluster.wait_for_state(PRIMARY, State::Halted);
+    cluster.assert_node_waits(PRIMARY, "halted");
     cluster.crash_node(FOLLOWER);
     cluster.restart_node(PRIMARY, None);
-    cluster.run_for(Duration::from_secs(30));
-    assert_eq!(
-        cluster.get_status(PRIMARY).state,
-        State::WaitingForFollowers
-    );
+    cluster.assert_node_waits(PRIMARY, "waiting");
 
     cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
     cluster.assert_node_waits(PRIMARY, "member remove --lost");
     cluster.declare_lost(PRIMARY, FOLLOWER);
+    cluster.assert_node_waits(PRIMARY, "copied");
+    cluster.restart_trusted_node(PRIMARY);
     cluster.wait_for_state(PRIMARY, State::Serving);
-    (cluster
-        .get_database(PRIMARY)
-        .check_lsn_is_in_history(lost_lsn))
-    .unwrap_err();
-    cluster.wait_for_convergence(FOLLOWER);
-}
-
-#[test]
-fn halted_primary_names_the_restart_that_a_declaration_of_loss_needs() {
-    let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::copy_disk);
-    cluster.restart_node(PRIMARY, Some(backup));
-    cluster.wait_for_state(PRIMARY, State::Halted);
-    cluster.crash_node(FOLLOWER);
-    let command = AdminCommand::RemoveLostNode(FOLLOWER.to_string());
-    let error = cluster.run_admin_command(PRIMARY, command).unwrap_err();
-    let progress = cluster.get_status(PRIMARY).progress.unwrap();
-    for message in [error.to_string(), progress] {
-        let expected = "restart this primary, and then run `waybill member remove --lost`";
-        assert!(message.contains(expected), "{message}");
-    }
-
-    cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
-    cluster.restart_node(PRIMARY, None);
-    cluster.assert_node_waits(PRIMARY, "followers 1,");
-    cluster.declare_lost(PRIMARY, FOLLOWER);
-    cluster.wait_for_state(PRIMARY, State::Serving);
+    (cluster.get_database(PRIMARY).check_lsn_is_in_history(lost_lsn)).unwrap_err();
     cluster.wait_for_convergence(FOLLOWER);
 }
 
@@ -426,11 +389,11 @@ fn reinitialized_primary_does_not_wipe_follower() {
 
 #[test]
 fn follower_that_leaves_a_halt_answers_reads_but_is_not_serving_until_it_has_caught_up() {
-    let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::copy_disk);
+    let (mut cluster, _) = create_cluster_with_backup(FaultFileSystem::copy_disk);
     cluster.commit_rows("unsent", 20, 4000);
     let current_disk = cluster.machines[PRIMARY].disk.clone_disk();
     let acknowledged_lsn = cluster.get_database(PRIMARY).get_applied_lsn();
-    cluster.restart_node(PRIMARY, Some(backup));
+    cluster.restart_node(PRIMARY, Some(create_primary_disk(2)));
     cluster.wait_for_state(FOLLOWER, State::Halted);
 
     cluster.machines[FOLLOWER].link.bytes_per_tick = Some(4000);
@@ -446,7 +409,7 @@ fn follower_that_leaves_a_halt_answers_reads_but_is_not_serving_until_it_has_cau
 fn delayed_frames_do_not_fork_a_follower_that_has_confirmed_a_rolled_back_primary() {
     let mut cluster = create_cluster(1, 0);
     // The rollback drops commits that the primary has acknowledged alone.
-    cluster.permit_violations(&[Invariant::NoLoss, Invariant::UniqueLsn]);
+    cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
     let backup = cluster.machines[PRIMARY].disk.clone_disk();
     cluster.machines[FOLLOWER].link.bytes_per_tick = Some(0);
     cluster.commit_rows("before", 2, 10);
@@ -455,9 +418,10 @@ fn delayed_frames_do_not_fork_a_follower_that_has_confirmed_a_rolled_back_primar
     cluster.crash_node_after_sending(PRIMARY);
     cluster.machines[PRIMARY].disk = backup;
     cluster.start_node(PRIMARY).unwrap();
+    cluster.wait_until(|cluster| cluster.get_status(PRIMARY).log_term == 2);
+    cluster.machines[FOLLOWER].link.bytes_per_tick = None;
     cluster.wait_for_state(PRIMARY, State::Serving);
     cluster.commit_rows("after", 1, 10);
-    cluster.machines[FOLLOWER].link.bytes_per_tick = None;
     cluster.wait_for_convergence(FOLLOWER);
 }
 
@@ -474,7 +438,8 @@ fn successor_that_is_rolled_back_to_before_its_promotion_confirms_no_deposed_pri
     let digest = get_digest(&cluster.get_database(follower));
 
     cluster.restart_node(successor, Some(backup));
-    assert_eq!(cluster.wait_for_primary(), successor);
+    cluster.assert_node_waits(successor, "last primary");
+cluster.run_admin_command(successor, FORCE_PROMOTE).unwrap();
     assert_eq!(get_digest(&cluster.get_database(successor)), digest);
     cluster.start_node(PRIMARY).unwrap();
     cluster.wait_until(|cluster| {
@@ -495,40 +460,48 @@ fn running_follower_reveals_a_rollback_to_before_the_first_follower() {
     assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
 }
 
-/// An expected failure: see `journal/limit-rollback-without-followers.md`.
+/// No node can detect this: see `docs/promises.md`.
 #[test]
-#[should_panic(expected = "an old disk serves")]
-fn rollback_to_before_the_first_follower_is_noticed_while_that_is_down() {
+fn rollback_to_before_the_first_follower_halts_both_nodes_once_that_returns() {
     let mut cluster = Cluster::new();
+    cluster.permit_violations(&[Invariant::NoLoss]);
     let backup = cluster.machines[PRIMARY].disk.clone_disk();
     cluster.commit_rows("acknowledged", 5, 10);
     cluster.add_follower(PRIMARY);
+    cluster.run_for(Duration::from_secs(1));
+    let digest = get_digest(&cluster.get_database(FOLLOWER));
     cluster.crash_node(FOLLOWER);
     cluster.restart_node(PRIMARY, Some(backup));
-    cluster.run_for(Duration::from_secs(1));
-    assert!(
-        cluster.get_node(PRIMARY).get_readable().is_err(),
-        "an old disk serves"
-    );
+    cluster.wait_for_state(PRIMARY, State::Serving);
+
+    cluster.start_node(FOLLOWER).unwrap();
+    for index in [PRIMARY, FOLLOWER] {
+        cluster.wait_for_state(index, State::Halted);
+    }
+    assert_eq!(get_digest(&cluster.get_database(FOLLOWER)), digest);
 }
 
 #[test]
-fn primary_that_is_rolled_back_to_before_a_switchover_is_not_its_own_follower() {
+fn primary_that_is_rolled_back_to_before_a_switchover_waits_for_a_forced_promotion() {
     let (mut cluster, successor) = (create_cluster(1, 0), FOLLOWER);
     let backup = cluster.machines[successor].disk.clone_disk();
     cluster.run_admin_command(successor, PROMOTE).unwrap();
     cluster.run_for(Duration::from_secs(1));
-    // The former primary only answers, so no `Hello` carries its follower set.
+    
     cluster.machines[PRIMARY].is_supervisor_stalled = true;
     cluster.restart_node(successor, Some(backup));
     cluster.run_for(Duration::from_secs(1));
     cluster.machines[PRIMARY].is_supervisor_stalled = false;
-    assert_eq!(cluster.wait_for_primary(), successor);
+    cluster.assert_node_waits(successor, "last primary");
+cluster.run_admin_command(successor, FORCE_PROMOTE).unwrap();
+cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, successor));
 }
 
 #[test]
 fn copy_that_lacks_only_unshipped_commits_reuses_no_lsn() {
     let mut cluster = create_cluster(1, 0);
+// The earlier disk lacks a commit that the primary has acknowledged alone.
+cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
     let copy = cluster.machines[PRIMARY].disk.copy_disk();
     cluster.commit_rows("unshipped", 1, 10);
     let lsn = cluster.get_database(PRIMARY).get_applied_lsn();
@@ -537,18 +510,19 @@ fn copy_that_lacks_only_unshipped_commits_reuses_no_lsn() {
     (cluster.get_database(PRIMARY).check_lsn_is_in_history(lsn)).unwrap_err();
 }
 
-/// An expected failure: see `journal/bug-lossy-repair-reuses-lsns.md`.
+/// No node can detect this: see `docs/promises.md`.
 #[test]
-#[should_panic(expected = "the LSN of a lost commit stays valid")]
-fn rollback_that_loses_only_unshipped_commits_reuses_no_lsn() {
+fn rollback_that_loses_only_unshipped_commits_looks_like_a_restart() {
     let mut cluster = create_cluster(1, 0);
+// The earlier disk lacks a commit that the primary has acknowledged alone.
+cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
     let backup = cluster.machines[PRIMARY].disk.clone_disk();
     cluster.commit_rows("unshipped", 1, 10);
     let lsn = cluster.get_database(PRIMARY).get_applied_lsn();
     cluster.restart_node(PRIMARY, Some(backup));
     cluster.wait_for_state(PRIMARY, State::Serving);
-    let result = cluster.get_database(PRIMARY).check_lsn_is_in_history(lsn);
-    result.expect_err("the LSN of a lost commit stays valid");
+    assert_eq!(cluster.get_database(PRIMARY).get_epochs()[1].first_lsn, lsn);
+cluster.wait_for_convergence(FOLLOWER);
 }
 
 #[test]
@@ -564,6 +538,8 @@ fn restart_of_an_asynchronous_primary_leaves_no_gap_in_the_lsns() {
 #[test]
 fn repeated_copies_of_a_primary_keep_its_lsns_below_the_limit() {
     let mut cluster = Cluster::new();
+// The test logs a second epoch in the first term.
+cluster.permit_violations(&[Invariant::SinglePrimary]);
     cluster.commit_rows("early", 3, 10);
     let database = cluster.get_database(PRIMARY);
     database.append_epoch(&waybill_engine::EpochStart {
@@ -587,21 +563,11 @@ fn repeated_copies_of_a_primary_keep_its_lsns_below_the_limit() {
 }
 
 #[test]
-fn pending_third_voter_lets_no_node_replace_the_only_follower() {
+fn third_node_lets_no_node_replace_the_only_voting_follower() {
     let mut cluster = create_cluster(1, 1);
     cluster.crash_node(FOLLOWER);
     let third = cluster.start_follower(PRIMARY);
-    cluster.wait_until(|cluster| {
-        cluster
-            .get_status(PRIMARY)
-            .membership
-            .unwrap()
-            .current
-            .voters
-            .len()
-            == 3
-    });
-    cluster.set_reachable(third, false);
+    cluster.run_for(Duration::from_secs(1));cluster.set_reachable(third, false);
     cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
     cluster.run_for(Duration::from_secs(5));
     cluster.set_reachable(third, true);

@@ -113,10 +113,16 @@ fn voter_of_an_earlier_membership_leaves_its_relay_until_the_change_is_committed
     // Of 3 voters, one of which is absent, the change needs both the primary and `voter`.
     let absent_voter = cluster.add_follower(PRIMARY);
     cluster.run_for(Duration::from_millis(200));
-    cluster.crash_node(absent_voter);
-    cluster.crash_node(voter);
+    // A change begins only while its voters seem to be connected.
+    for index in [absent_voter, voter] {
+        cluster.machines[index].is_frozen = true;
+    }
     let _change = (cluster.get_node(PRIMARY)).submit_command(AdminCommand::SetSyncFollowerCount(0));
     wait_for_membership_count(&mut cluster, relay, 2);
+    for index in [absent_voter, voter] {
+        cluster.crash_node(index);
+        cluster.machines[index].is_frozen = false;
+    }
 
     cluster.set_reachable(PRIMARY, false);
     cluster.machines[voter].options.follow = Some(relay.to_string());

@@ -2,12 +2,16 @@
 
 use std::time::Duration;
 
+use waybill_cluster_driver::Invariant;
 use waybill_engine::Outcome;
 use waybill_replication::{State, StreamState, UNKNOWN_LAG, Unavailable};
 
 use crate::cluster::{Cluster, PRIMARY};
 use crate::machine::Link;
 use crate::support::{format_put, get_digest};
+
+/// A heartbeat counts once a quorum has echoed it, so the lag spans two of them.
+const MAX_IDLE_LAG: Duration = Duration::from_millis(120);
 
 /// Logs a commit between the frames of an import, so that a fault can hit inside a chain.
 fn write_interleaved_chain(cluster: &Cluster, key_prefix: u64) {
@@ -146,7 +150,7 @@ fn silent_link_shows_as_lag_and_stall_and_then_recovers() {
     cluster.machines[follower].options.timings.upstream_timeout = Duration::from_secs(20);
     cluster.restart_node(follower, None);
     cluster.run_for(Duration::from_secs(10));
-    assert!(cluster.get_status(follower).lag <= Duration::from_millis(60));
+    assert!(cluster.get_status(follower).lag <= MAX_IDLE_LAG);
 
     cluster.machines[follower].link.is_silent = true;
     cluster.commit_rows("unsent", 10, 100);
@@ -162,7 +166,7 @@ fn silent_link_shows_as_lag_and_stall_and_then_recovers() {
     cluster.machines[follower].link.is_silent = false;
     cluster.wait_for_convergence(follower);
     cluster.run_for(Duration::from_millis(200));
-    assert!(cluster.get_status(follower).lag <= Duration::from_millis(60));
+    assert!(cluster.get_status(follower).lag <= MAX_IDLE_LAG);
     let durable_lsn = cluster.get_database(PRIMARY).get_applied_lsn();
     assert_eq!(
         cluster.get_status(PRIMARY).followers[0].durable_lsn,
@@ -240,18 +244,20 @@ fn waiting_read_ends_the_send_interval() {
     }
 }
 
-/// An expected failure: see `journal/limit-stopped-clocks.md`.
+/// No node can detect this: see `docs/promises.md`.
 #[test]
-#[should_panic(expected = "the lag omits the pause")]
-fn lag_includes_a_pause_that_stops_all_clocks() {
+fn lag_omits_a_pause_that_stops_all_clocks() {
     let (mut cluster, pause_time) = (Cluster::new(), Duration::from_secs(5));
+    cluster.permit_violations(&[Invariant::FreshRead]);
     let follower = cluster.add_follower(PRIMARY);
+    cluster.run_for(Duration::from_secs(1));
     cluster.machines[follower].is_frozen = true;
     cluster.commit_rows("missed", 1, 10);
     cluster.run_for(pause_time);
+    assert!(cluster.get_status(follower).lag >= pause_time);
+
     cluster.machines[follower].clock.discard_time(pause_time);
-    assert!(
-        cluster.get_status(follower).lag >= pause_time,
-        "the lag omits the pause"
-    );
+    assert!(cluster.is_fresh(follower));
+    cluster.machines[follower].is_frozen = false;
+    cluster.wait_for_convergence(follower);
 }
