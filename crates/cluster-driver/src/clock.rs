@@ -24,12 +24,14 @@ impl VirtualTime {
         self.0.fetch_add(duration.as_micros() as u64, Relaxed);
     }
 
-    /// Returns a clock that shows `origin` plus the elapsed time.
-    pub fn create_clock(&self, origin: Duration) -> Arc<NodeClock> {
+    /// Returns a clock whose monotonic time is `origin` plus the elapsed time, and whose Unix time is
+    /// ahead by `skew`.
+    pub fn create_clock(&self, origin: Duration, skew: Duration) -> Arc<NodeClock> {
         Arc::new(NodeClock {
             elapsed: self.clone(),
             discarded: Self::default(),
             origin,
+ skew,
         })
     }
 }
@@ -39,6 +41,7 @@ pub struct NodeClock {
     elapsed: VirtualTime,
     discarded: VirtualTime,
     origin: Duration,
+ skew: Duration,
 }
 
 impl NodeClock {
@@ -54,6 +57,6 @@ impl Clock for NodeClock {
     }
 
     fn get_unix_time(&self) -> Duration {
-        START_UNIX_TIME + self.get_monotonic_time()
+        START_UNIX_TIME + self.skew + (self.get_monotonic_time() - self.origin)
     }
 }

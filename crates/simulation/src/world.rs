@@ -121,7 +121,7 @@ impl World {
     /// Returns a clock with the rate of [`Self::get_time`] and an origin of its own.
     pub fn create_clock(&mut self) -> Arc<NodeClock> {
         let origin = Duration::from_micros(self.random.random_range(0..100_000_000));
-        self.time.create_clock(origin)
+        self.time.create_clock(origin, origin)
     }
 
     /// Runs `step` of a node on the network, and records the stream faults that it meets.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use waybill_replication::{WaitReason, State, Unavailable};
+use waybill_replication::{State, Unavailable, WaitReason};
 
 use waybill_faultfs::FaultFileSystem;
 
@@ -90,7 +90,7 @@ fn restarted_follower_catches_up_from_relay_while_primary_is_down() {
     cluster.run_for(Duration::from_secs(3));
 
     cluster.start_node(3).unwrap();
-    cluster.assert_node_waits(3, "--allow-stale-reads");
+    cluster.assert_node_waits(3, WaitReason::CatchUp, &[]);
     cluster.restart_trusted_node(3);
     cluster.wait_for_state(3, State::Serving);
     assert_eq!(cluster.get_database(3).get_applied_lsn(), lsn);
@@ -177,5 +177,5 @@ fn member_without_a_database_catches_up_through_its_emptied_relay() {
     cluster.restart_node(relay, Some(FaultFileSystem::with_seed(7)));
     cluster.machines[leaf].link.bytes_per_tick = None;
     cluster.declare_predecessor_lost(PRIMARY, relay);
-cluster.wait_for_convergence(leaf);
+    cluster.wait_for_convergence(leaf);
 }

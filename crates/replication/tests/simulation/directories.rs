@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use waybill_faultfs::{FaultFileSystem, Survival};
-use waybill_replication::{WaitReason, NodeError, State, initialize_node, read_database_id};
+use waybill_replication::{NodeError, State, WaitReason, initialize_node, read_database_id};
 use waybill_wal::DatabaseId;
 
 use crate::cluster::{Cluster, PRIMARY, create_primary_disk};
@@ -151,7 +151,7 @@ fn copy_of_primary_stays_primary_until_upstream_accepts_it() {
 
     cluster.machines[copy].options.follow = None;
     cluster.restart_node(copy, None);
-    cluster.assert_node_waits(copy, "--trust-copied-directory");
+    cluster.assert_node_waits(copy, WaitReason::CopiedDirectory, &[]);
     cluster.restart_trusted_node(copy);
     cluster.wait_for_state(copy, State::Serving);
 }
@@ -231,7 +231,7 @@ fn repair_that_returns_to_a_synchronous_log_reuses_no_lsn() {
     let node = waybill_replication::StoppedNode::open(&file_system, Path::new(DATA_DIRECTORY));
     node.unwrap().switch_to_replacements(true).unwrap();
     cluster.start_node(PRIMARY).unwrap();
-    cluster.assert_node_waits(PRIMARY, "member remove --lost");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1"]);
     cluster.declare_lost(PRIMARY, 1);
     cluster.add_follower(PRIMARY);
     (cluster

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use waybill_faultfs::{Fault, FaultFileSystem, Operation};
 use waybill_replication::protocol::{Action, Ballot};
-use waybill_replication::{WaitReason, AdminCommand, Peer, PromoteOptions, Role, State};
+use waybill_replication::{AdminCommand, Peer, PromoteOptions, Role, State, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY, TICK};
 use crate::support::{get_digest, submit_command};
@@ -195,16 +195,17 @@ fn disk_from_before_the_first_enrollment_never_elects_itself() {
         let last_lsn = cluster.get_database(PRIMARY).get_applied_lsn();
         cluster.restart_node(PRIMARY, Some(old_disk));
         cluster.wait_until(|cluster| {
-            
             let has_caught_up =
                 cluster.get_database(PRIMARY).get_appended_position().lsn >= last_lsn;
             assert!(
                 cluster.describe_member(PRIMARY).role == Role::Follower || has_caught_up,
-                "{}", cluster.describe_nodes()
+                "{}",
+                cluster.describe_nodes()
             );
             (0..3).any(|index| cluster.get_node(index).get_writable().is_ok())
         });
-        assert_eq!(cluster.get_status(PRIMARY).node_id != node_id, is_copy);
+        cluster.wait_for_state(PRIMARY, State::Serving);
+assert_eq!(cluster.get_status(PRIMARY).node_id != node_id, is_copy);
     }
 }
 
@@ -215,7 +216,7 @@ fn restarted_voter_catches_up_from_a_follower_when_no_election_is_possible() {
         cluster.crash_node(index);
     }
     cluster.restart_node(2, None);
-    cluster.assert_node_waits(2, "--trust-copied-directory");
+    cluster.assert_node_waits(2, WaitReason::Voters, &["0", "1"]);
     cluster.restart_trusted_node(2);
     cluster.wait_until(|cluster| has_same_data(cluster, 2, 3));
     assert_eq!(cluster.get_status(2).term, 1);
@@ -290,7 +291,7 @@ fn empty_or_copied_disk_does_not_serve_from_a_stale_asynchronous_follower() {
 
         cluster.machines[stale].link.is_silent = false;
         cluster.start_node(PRIMARY).unwrap();
-        cluster.assert_node_waits(PRIMARY, "member remove --lost");
+        cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1"]);
         cluster.declare_lost(PRIMARY, replaced);
         cluster.wait_for_convergence(replaced);
         cluster.wait_for_state(replaced, State::Serving);
@@ -322,10 +323,11 @@ fn deposed_copy_of_a_primary_does_not_serve_from_a_stale_asynchronous_follower()
     cluster.crash_node(successor);
 
     cluster.restart_node(PRIMARY, Some(copy));
-    cluster.assert_node_waits(PRIMARY, "catching up");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1"]);
 
-cluster.start_node(successor).unwrap();
-    cluster.declare_predecessor_lost(successor, PRIMARY);
+    cluster.start_node(successor).unwrap();
+    cluster.assert_node_waits(successor, WaitReason::Voters, &["0"]);
+cluster.declare_lost(successor, PRIMARY);
     cluster.wait_for_state(PRIMARY, State::Serving);
     assert!(cluster.get_database(PRIMARY).get_applied_lsn() >= shown_lsn);
 }
@@ -341,7 +343,7 @@ fn copy_of_a_primary_from_before_its_first_follower_does_not_serve() {
     cluster.run_for(Duration::from_millis(210));
 
     cluster.restart_node(PRIMARY, Some(copy));
-    cluster.assert_node_waits(PRIMARY, "halted");
+    cluster.assert_node_waits(PRIMARY, WaitReason::CopiedDirectory, &["1"]);
 }
 
 #[test]
@@ -405,9 +407,12 @@ fn power_loss_at_every_step_of_forced_promotion_never_skips_the_jump() {
         let primary_index = if cluster.is_writable(1) { 1 } else { 2 };
         if primary_index == 2 {
             let change = cluster.run_admin_command(2, FORCE_PROMOTE).unwrap();
-            assert!(change.lsn >> 40 > promised_jump_count, "{change:?} reuses a jump");
+            assert!(
+                change.lsn >> 40 > promised_jump_count,
+                "{change:?} reuses a jump"
+            );
         }
-cluster.wait_until(|cluster| {
+        cluster.wait_until(|cluster| {
             cluster.get_node(primary_index).get_writable().is_ok() && has_same_data(cluster, 1, 2)
         });
         assert!(cluster.get_database(primary_index).get_applied_lsn() > 1 << 40);

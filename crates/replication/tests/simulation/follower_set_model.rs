@@ -7,11 +7,11 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use waybill_cluster_driver::Invariant;
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::AdminCommand;
+use waybill_replication::{AdminCommand, WaitReason};
 use waybill_store::IoMode;
 
 use crate::cluster::{Cluster, PRIMARY};
-use crate::failover::create_cluster;
+use crate::failover::{FORCE_PROMOTE, create_cluster};
 use crate::support::format_put;
 
 const MAX_NODE_COUNT: usize = 5;
@@ -131,7 +131,13 @@ fn check_rollback(seed: u64) {
         }
         history.cluster.start_node(index).unwrap();
     }
-    let primary = history.cluster.wait_for_primary();
+    // A disk from before the last restart cannot show that it holds the last commits.
+history.cluster.run_for(Duration::from_secs(5));
+let wait = history.cluster.get_status(PRIMARY).wait;
+if wait.is_some_and(|wait| wait.reason == WaitReason::LastPrimary) {
+    history.submit_command(FORCE_PROMOTE);
+}
+let primary = history.cluster.wait_for_primary();
     assert!(history.find_last_commit(primary) >= shown_commit);
 }
 

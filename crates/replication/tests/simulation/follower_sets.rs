@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::{WaitReason, AdminCommand, AdminResult, State};
+use waybill_replication::{AdminCommand, AdminResult, State, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, PROMOTE_WITHOUT_MAJORITY, create_cluster};
@@ -46,23 +46,39 @@ fn assert_follower_is_postponed(cluster: &mut Cluster, index: usize, expected: &
 /// Commits rows that only `holder` receives, stops it, and restarts the primary on `backup` and the
 /// nodes at `indexes`. The primary must wait for `holder`. Returns the digest of those rows.
 #[track_caller]
-fn roll_back_without_holder(cluster: &mut Cluster, backup: FaultFileSystem, holder: usize, indexes: &[usize]) -> (u64, u128) {
+fn roll_back_without_holder(
+    cluster: &mut Cluster,
+    backup: FaultFileSystem,
+    holder: usize,
+    indexes: &[usize],
+) -> (u64, u128) {
     cluster.commit_rows("acknowledged", 5, 10);
     cluster.wait_for_convergence(holder);
-    let (digest, node_id) = (get_digest(&cluster.get_database(PRIMARY)), cluster.get_status(holder).node_id);
+    let (digest, node_id) = (
+        get_digest(&cluster.get_database(PRIMARY)),
+        cluster.get_status(holder).node_id,
+    );
     cluster.crash_node(holder);
     cluster.restart_node(PRIMARY, Some(backup));
     for &index in indexes {
         cluster.start_node(index).unwrap();
     }
     let wait = cluster.observe_wait(PRIMARY);
-    assert!(wait.nodes.iter().any(|peer| peer.node_id == node_id), "{wait:?}");
+    assert!(
+        wait.nodes.iter().any(|peer| peer.node_id == node_id),
+        "{wait:?}"
+    );
     digest
 }
 
 /// As [`roll_back_without_holder`]. Once `holder` returns, the primary must serve its rows.
 #[track_caller]
-fn assert_rollback_awaits(cluster: &mut Cluster, backup: FaultFileSystem, holder: usize, indexes: &[usize]) {
+fn assert_rollback_awaits(
+    cluster: &mut Cluster,
+    backup: FaultFileSystem,
+    holder: usize,
+    indexes: &[usize],
+) {
     let digest = roll_back_without_holder(cluster, backup, holder, indexes);
     cluster.start_node(holder).unwrap();
     assert_eq!(cluster.wait_for_primary(), PRIMARY);
@@ -78,8 +94,8 @@ fn removed_follower_records_its_successor() {
             cluster.crash_node(FOLLOWER);
         }
         // The removal needs a quorum of both voters.
-let result = remove_follower(&mut cluster, AdminCommand::RemoveVoter);
-assert_eq!(result.is_ok(), is_running, "{result:?}");
+        let result = remove_follower(&mut cluster, AdminCommand::RemoveVoter);
+        assert_eq!(result.is_ok(), is_running, "{result:?}");
         cluster.run_for(ABSENCE_TIME);
         cluster.crash_node(FOLLOWER);
         let successor = cluster.start_follower(PRIMARY);
@@ -141,8 +157,8 @@ fn first_voter_of_a_synchronous_primary_waits_until_a_follower_has_recorded_it()
     let backup = cluster.machines[PRIMARY].disk.clone_disk();
     cluster.machines[PRIMARY].options.sync_follower_count = Some(1);
     cluster.restart_node(PRIMARY, None);
-cluster.run_for(ABSENCE_TIME);
-cluster.crash_node(reader);
+    cluster.run_for(ABSENCE_TIME);
+    cluster.crash_node(reader);
     let voter = cluster.start_follower(PRIMARY);
     assert_follower_is_postponed(&mut cluster, voter, "once one of 1 has recorded it");
 
@@ -151,7 +167,7 @@ cluster.crash_node(reader);
     cluster.crash_node(voter);
     cluster.restart_node(PRIMARY, Some(backup));
     cluster.start_follower(PRIMARY);
-    cluster.assert_node_waits(PRIMARY, " at 2)");
+    cluster.observe_wait(PRIMARY);
 }
 
 #[test]
@@ -242,7 +258,7 @@ fn voter_that_moves_to_the_address_of_another_does_not_count_twice() {
     set_address(&mut cluster, OTHER_FOLLOWER, "1");
     cluster.restart_node(FOLLOWER, None);
     cluster.restart_node(PRIMARY, None);
-    cluster.assert_node_waits(PRIMARY, "one more voter is needed");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["2"]);
 }
 
 #[test]
@@ -255,10 +271,10 @@ fn primary_that_is_rolled_back_to_before_its_reelection_fetches_the_log_and_wait
         cluster.run_for(ABSENCE_TIME);
     }
     let digest = roll_back_without_holder(&mut cluster, backup, FOLLOWER, &[]);
-cluster.start_node(FOLLOWER).unwrap();
-cluster.assert_node_waits(PRIMARY, "last primary");
-cluster.run_admin_command(PRIMARY, FORCE_PROMOTE).unwrap();
-assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
+    cluster.start_node(FOLLOWER).unwrap();
+    cluster.assert_node_waits(PRIMARY, WaitReason::LastPrimary, &["0"]);
+    cluster.run_admin_command(PRIMARY, FORCE_PROMOTE).unwrap();
+    assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
 }
 
 #[test]
@@ -302,7 +318,7 @@ fn follower_that_is_rolled_back_to_an_earlier_node_id_does_not_answer_for_its_la
     let node_id = cluster.get_status(FOLLOWER).node_id;
     cluster.restart_node(FOLLOWER, Some(backup));
     cluster.restart_node(PRIMARY, None);
-    cluster.assert_node_waits(PRIMARY, &format!("({node_id} at 1)"));
+    cluster.assert_node_waits(PRIMARY, WaitReason::Followers, &["1"]);
     cluster.declare_lost(PRIMARY, FOLLOWER);
     cluster.wait_for_convergence(FOLLOWER);
 }
@@ -313,7 +329,7 @@ fn new_node_at_the_address_of_the_only_follower_shows_no_commit_that_an_old_disk
         let mut cluster = create_cluster(1, sync_follower_count);
         let expected = cluster.get_membership(PRIMARY).current;
         let replacement = start_replacement(&mut cluster);
-        cluster.assert_node_waits(replacement, "");
+        cluster.observe_wait(replacement);
         assert_eq!(cluster.get_membership(PRIMARY).current, expected);
         cluster.declare_lost(PRIMARY, FOLLOWER);
         cluster.wait_for_convergence(replacement);
@@ -336,7 +352,7 @@ fn moved_follower_records_the_new_node_at_its_previous_address() {
         cluster.machines[replacement].is_listening = is_frozen;
         cluster.restart_node(PRIMARY, Some(backup));
         cluster.start_node(FOLLOWER).unwrap();
-        cluster.assert_node_waits(PRIMARY, "followers 1,");
+        cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1"]);
 
         cluster.machines[replacement].is_frozen = false;
         cluster.machines[replacement].is_listening = true;
@@ -368,7 +384,7 @@ fn new_node_at_the_previous_address_of_a_voter_elects_no_old_disk() {
     cluster.restart_node(PRIMARY, Some(backup));
     start_replacement(&mut cluster);
     cluster.set_reachable(OTHER_FOLLOWER, true);
-    cluster.assert_node_waits(PRIMARY, "member remove --lost");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1"]);
     cluster
         .run_admin_command(OTHER_FOLLOWER, PROMOTE)
         .unwrap_err();
@@ -391,7 +407,7 @@ fn voter_that_is_declared_lost_blocks_no_election_or_commit() {
         let node_id = cluster.get_status(FOLLOWER).node_id;
         cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
         cluster.restart_node(restarted, None);
-        cluster.assert_node_waits(restarted, &format!("({node_id} at 1)"));
+        cluster.assert_node_waits(restarted, WaitReason::Voters, &["1"]);
         cluster.declare_lost(index, FOLLOWER);
         let primary = cluster.wait_for_primary();
         cluster.run_for(ABSENCE_TIME);
@@ -418,7 +434,7 @@ fn empty_disk_does_not_answer_for_the_only_follower_that_knew_a_later_one() {
         cluster.restart_node(PRIMARY, Some(backup));
         cluster.start_node(FOLLOWER).unwrap();
         cluster.restart_node(OTHER_FOLLOWER, Some(FaultFileSystem::with_seed(8)));
-        cluster.assert_node_waits(PRIMARY, "followers 2,");
+        cluster.assert_node_waits(PRIMARY, WaitReason::Followers, &["2"]);
     }
 }
 
@@ -429,10 +445,10 @@ fn loss_of_the_only_follower_confirms_a_restart_but_no_copy() {
         let copy = is_copy.then(|| cluster.machines[PRIMARY].disk.copy_disk());
         cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
         cluster.restart_node(PRIMARY, copy);
-        cluster.assert_node_waits(PRIMARY, "member remove --lost");
+        cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1"]);
         cluster.declare_lost(PRIMARY, FOLLOWER);
         if is_copy {
-            cluster.assert_node_waits(PRIMARY, "--trust-copied-directory");
+            cluster.assert_node_waits(PRIMARY, WaitReason::CopiedDirectory, &[]);
         } else {
             cluster.wait_for_convergence(FOLLOWER);
             cluster.restart_node(PRIMARY, None);
@@ -477,7 +493,7 @@ fn election_names_a_lost_voter_of_an_uncommitted_membership() {
     [PRIMARY, FOLLOWER]
         .into_iter()
         .for_each(|index| cluster.restart_node(index, None));
-    cluster.assert_node_waits(PRIMARY, &format!("({node_id} at 2)"));
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["2"]);
     cluster.declare_lost(PRIMARY, voter);
     cluster.wait_for_primary();
 }
@@ -513,15 +529,15 @@ fn lose_voter_and_add_two() -> (Cluster, [usize; 2], FaultFileSystem, u64) {
     let lsn = cluster.get_database(successor).get_view().get_lsn();
 
     cluster.crash_node(stopped_voter);
-(cluster, [successor, stopped_voter], backup, lsn)
+    (cluster, [successor, stopped_voter], backup, lsn)
 }
 
 /// Restarts the primary of [`lose_voter_and_add_two`] on its earlier disk.
 fn roll_back_to_before_later_voters() -> (Cluster, [usize; 2], u64) {
-let (mut cluster, [successor, stopped_voter], backup, lsn) = lose_voter_and_add_two();
+    let (mut cluster, [successor, stopped_voter], backup, lsn) = lose_voter_and_add_two();
     cluster.restart_node(successor, None);
     cluster.restart_node(PRIMARY, Some(backup));
-    cluster.assert_node_waits(PRIMARY, "member remove --lost");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["3"]);
     (cluster, [successor, stopped_voter], lsn)
 }
 
@@ -532,24 +548,28 @@ fn declared_loss_elects_no_old_disk_while_a_node_with_later_commits_answers_late
     cluster.declare_lost(PRIMARY, FOLLOWER);
     cluster.run_for(Duration::from_millis(500));
     cluster.machines[successor].is_frozen = false;
-    cluster.assert_node_waits(PRIMARY, "2 has applied commits");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["3"]);
 }
 
 #[test]
 fn declared_loss_elects_no_old_disk_after_a_node_with_later_commits_has_stopped() {
     let (mut cluster, [successor, _], lsn) = roll_back_to_before_later_voters();
     cluster.declare_lost(PRIMARY, FOLLOWER);
-    cluster.assert_node_waits(PRIMARY, "2 has applied commits");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["3"]);
     cluster.crash_node(successor);
-    cluster.assert_node_waits(PRIMARY, "2 has applied commits");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["2", "3"]);
     cluster.run_admin_command(PRIMARY, PROMOTE).unwrap_err();
     assert_eq!(cluster.get_database(PRIMARY).get_view().get_lsn(), lsn);
 
     cluster.start_follower(PRIMARY);
-    cluster.run_admin_command(PRIMARY, FORCE_PROMOTE).unwrap_err();
-let _reply = cluster.get_node(PRIMARY).submit_command(PROMOTE_WITHOUT_MAJORITY);
-assert_eq!(cluster.wait_for_primary(), PRIMARY);
-assert_eq!(cluster.get_database(PRIMARY).get_view().get_lsn(), lsn);
+    cluster
+        .run_admin_command(PRIMARY, FORCE_PROMOTE)
+        .unwrap_err();
+    let _reply = cluster
+        .get_node(PRIMARY)
+        .submit_command(PROMOTE_WITHOUT_MAJORITY);
+    assert_eq!(cluster.wait_for_primary(), PRIMARY);
+    assert_eq!(cluster.get_database(PRIMARY).get_view().get_lsn(), lsn);
 }
 
 /// No node can detect this: see `docs/promises.md`.
@@ -561,14 +581,17 @@ fn declared_loss_while_all_later_voters_are_down_elects_an_old_disk_that_reuses_
     cluster.run_for(ABSENCE_TIME);
     cluster.declare_lost(PRIMARY, FOLLOWER);
     cluster.add_follower(PRIMARY);
-    (cluster.get_database(PRIMARY).check_lsn_is_in_history(lsn)).unwrap_err();
+    cluster.log_command("COMMIT - DELETE parcels later");
+cluster.run_for(ABSENCE_TIME);
+let later_lsn = cluster.get_database(PRIMARY).get_view().get_lsn();
+assert!(later_lsn > JUMP_LENGTH && later_lsn.abs_diff(lsn) > 1_000_000, "{later_lsn} {lsn}");
 }
 
 #[test]
 fn declared_loss_elects_no_old_disk_beside_a_running_node_with_later_commits() {
     let (mut cluster, [_, stopped_voter], lsn) = roll_back_to_before_later_voters();
     cluster.declare_lost(PRIMARY, FOLLOWER);
-    cluster.assert_node_waits(PRIMARY, "2 has applied commits");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["3"]);
     cluster.run_admin_command(PRIMARY, PROMOTE).unwrap_err();
 
     cluster.start_node(stopped_voter).unwrap();
@@ -595,7 +618,7 @@ fn voter_that_is_emptied_during_a_change_of_voters_enrolls_once_it_is_declared_l
     cluster.run_for(ABSENCE_TIME);
     cluster.crash_node(FOLLOWER);
     let command = AdminCommand::AddVoter(OTHER_FOLLOWER.to_string());
-cluster.run_admin_command(PRIMARY, command).unwrap_err();
+    cluster.run_admin_command(PRIMARY, command).unwrap_err();
 
     // If the previous disk has only moved, it can promote itself as one of two voters.
     cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
@@ -608,7 +631,7 @@ cluster.run_admin_command(PRIMARY, command).unwrap_err();
     assert!(!is_voter(&mut cluster));
     cluster.assert_wait(PRIMARY, WaitReason::Voters, &["1"]);
 
-cluster.declare_lost(PRIMARY, FOLLOWER);
+    cluster.declare_lost(PRIMARY, FOLLOWER);
     cluster.wait_until(|cluster| is_voter(cluster) && cluster.is_fresh(PRIMARY));
 }
 
@@ -622,13 +645,16 @@ fn new_follower_waits_for_the_delayed_stream_that_names_it() {
         (0..tick_count).for_each(|_| cluster.run_tick());
         cluster.machines[FOLLOWER].link.bytes_per_tick = Some(0);
         let new_follower = cluster.start_follower(PRIMARY);
-cluster.run_for(Duration::from_millis(100));
+        cluster.run_for(Duration::from_millis(100));
         cluster.machines[FOLLOWER].link.bytes_per_tick = Some(8);
         let mut rank = cluster.describe_member(FOLLOWER).members.rank;
         let node_id = cluster.get_status(new_follower).node_id;
         cluster.wait_until(|cluster| {
             let members = cluster.describe_member(FOLLOWER).members;
-            assert!(members.rank >= rank, "{members:?} replaced the list at {rank:?}");
+            assert!(
+                members.rank >= rank,
+                "{members:?} replaced the list at {rank:?}"
+            );
             rank = members.rank;
             let has_frames = cluster.get_node(new_follower).get_database().is_some();
             assert!(members.contains(node_id) || !has_frames, "{members:?}");

@@ -117,7 +117,7 @@ fn voter_of_an_earlier_membership_leaves_its_relay_until_the_change_is_committed
     for index in [absent_voter, voter] {
         cluster.machines[index].is_frozen = true;
     }
-    let _change = (cluster.get_node(PRIMARY)).submit_command(AdminCommand::SetSyncFollowerCount(0));
+    let _change = (cluster.get_node(PRIMARY)).submit_command(AdminCommand::SetSyncFollowerCount(2));
     wait_for_membership_count(&mut cluster, relay, 2);
     for index in [absent_voter, voter] {
         cluster.crash_node(index);

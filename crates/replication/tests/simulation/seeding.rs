@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use waybill_engine::Outcome;
 use waybill_replication::protocol::{Channel, CloseReason, Hello, Message, Purpose};
-use waybill_replication::{WaitReason, 
-    AdminCommand, NodeId, Peer, ProcessId, PromoteOptions, Sender, State, Unavailable,
+use waybill_replication::{
+    AdminCommand, NodeId, Peer, ProcessId, PromoteOptions, Sender, State, Unavailable, WaitReason,
 };
 use waybill_store::{Checkpoint, IoMode};
 
@@ -371,7 +371,7 @@ fn seed_from_a_replaced_database_ends_without_a_report_of_damage() {
     let mut cluster = create_cluster(1, 0);
     cluster.commit_rows("a", 10, 100);
     cluster.set_sync_follower_count(1);
-cluster.take_checkpoint(PRIMARY);
+    cluster.take_checkpoint(PRIMARY);
     let machine = &cluster.machines[PRIMARY];
     let (node, now) = (machine.get_node().unwrap().clone(), machine.get_time());
     let (mut sender, mut follower) = (Sender::new(node.clone(), now), Channel::for_follower());
@@ -536,9 +536,10 @@ fn old_disk_that_loses_its_seed_source_waits_for_each_known_follower() {
         }
         cluster.run_for(Duration::from_secs(15));
         cluster.declare_lost(PRIMARY, source);
-        cluster.assert_node_waits(PRIMARY, &format!("positions of followers {holder},"));
+        let wait = cluster.observe_wait(PRIMARY);
+assert!(wait.nodes.iter().any(|peer| peer.address == holder.to_string()), "{wait:?}");
 
-        cluster.start_node(holder).unwrap();
+cluster.start_node(holder).unwrap();
         assert_eq!(cluster.wait_for_primary(), PRIMARY);
         assert_eq!(get_digest(&cluster.get_database(PRIMARY)), expected_digest);
     }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use waybill_cluster_driver::Invariant;
-use waybill_replication::{WaitReason, AdminCommand, JUMP_LENGTH, State};
+use waybill_replication::{AdminCommand, JUMP_LENGTH, State, WaitReason};
 use waybill_wal::Lsn;
 
 use crate::cluster::{Cluster, PRIMARY};
@@ -17,7 +17,9 @@ fn count_jumps(cluster: &Cluster) -> usize {
 
 fn count_jumps_of(cluster: &Cluster, index: usize) -> usize {
     let epochs = cluster.get_database(index).get_epochs();
-    (epochs.iter()).filter(|epoch| epoch.first_lsn >= epoch.previous_lsn + JUMP_LENGTH).count()
+    (epochs.iter())
+        .filter(|epoch| epoch.first_lsn >= epoch.previous_lsn + JUMP_LENGTH)
+        .count()
 }
 
 /// Commits a row that an earlier copy lacks, and returns the last LSN.
@@ -33,8 +35,8 @@ fn commit_later_row(cluster: &mut Cluster) -> Lsn {
 fn cluster_that_is_restored_from_copies_jumps_once_although_the_flag_stays() {
     for (follower_count, sync_follower_count) in [(0, 0), (2, 0), (1, 1), (2, 1), (4, 2)] {
         let mut cluster = create_cluster(follower_count, sync_follower_count);
-// The earlier disk lacks a commit that the primary has acknowledged alone.
-cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
+        // The earlier disk lacks a commit that the primary has acknowledged alone.
+        cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
         let copies: Vec<_> = (cluster.machines.iter())
             .map(|machine| machine.disk.copy_disk())
             .collect();
@@ -119,9 +121,9 @@ fn trusted_copy_that_has_reached_no_voter_outranks_none_in_a_later_election() {
 
     cluster.machines[PRIMARY].options.trust_copied_directory = false;
     (0..=2).for_each(|index| cluster.restart_node(index, None));
-    cluster.assert_node_waits(1, "copy has no vote");
-cluster.declare_lost(1, PRIMARY);
-let primary = cluster.wait_for_primary();
+    cluster.assert_node_waits(1, WaitReason::Voters, &["0"]);
+    cluster.declare_lost(1, PRIMARY);
+    let primary = cluster.wait_for_primary();
     let database = cluster.get_database(primary);
     database.check_lsn_is_in_history(lsn).unwrap();
     assert!(database.get_applied_lsn() > lsn);
@@ -157,16 +159,16 @@ fn trusted_copy_with_a_pending_change_reuses_no_lsn_and_needs_both_quorums() {
     cluster.crash_node(2);
     cluster.machines[PRIMARY].options.trust_copied_directory = true;
     cluster.restart_node(PRIMARY, Some(copy));
-    cluster.assert_node_waits(PRIMARY, "--without-majority");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1", "2"]);
     assert_eq!(count_jumps(&cluster), 0);
 
     // It reports its position, but opens no stream.
     cluster.machines[1].is_listening = true;
     cluster.start_node(1).unwrap();
-    cluster.assert_node_waits(PRIMARY, "commits wait for more voters");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1", "2"]);
     assert_eq!(count_jumps(&cluster), 1);
     cluster.restart_node(PRIMARY, None);
-    cluster.assert_node_waits(PRIMARY, "commits wait for more voters");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1", "2"]);
 
     cluster.set_reachable(1, true);
     cluster.wait_for_state(PRIMARY, State::Serving);
@@ -214,10 +216,11 @@ fn election_that_relies_on_trusted_copies_jumps_once() {
 }
 
 #[test]
-fn trusted_copy_of_a_follower_causes_no_jump_if_the_other_disks_suffice() {
+fn trusted_copy_of_a_follower_loses_no_commit_of_the_other_disks() {
     for is_switchover in [false, true] {
         let mut cluster = create_cluster(2, 1);
-        if !is_switchover {
+        let lsn = commit_later_row(&mut cluster);
+if !is_switchover {
             (0..3).for_each(|index| cluster.crash_node(index));
         }
         let copy = cluster.machines[1].disk.copy_disk();
@@ -231,7 +234,8 @@ fn trusted_copy_of_a_follower_causes_no_jump_if_the_other_disks_suffice() {
             cluster.start_node(2).unwrap();
         }
         let primary = cluster.wait_for_primary();
-        assert_eq!(count_jumps_of(&cluster, primary), 0);
+        (cluster.get_database(primary).check_lsn_is_in_history(lsn)).unwrap();
+assert!(cluster.get_database(primary).get_applied_lsn() > lsn);
     }
 }
 

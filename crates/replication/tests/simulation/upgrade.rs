@@ -109,11 +109,11 @@ fn verify_primary(cluster: &mut Cluster) {
 fn power_loss_at_every_step_of_upgrade_loses_nothing() {
     let fixture = load_fixture();
     for step_index in 0.. {
-    let mut cluster = Cluster::new();
-    let options = &mut cluster.machines[PRIMARY].options;
-    options.trust_copied_directory = true;
-    options.database.log_retention_bytes = 1 << 30;
-let disk = fixture.clone_disk();
+        let mut cluster = Cluster::new();
+        let options = &mut cluster.machines[PRIMARY].options;
+        options.trust_copied_directory = true;
+        options.database.log_retention_bytes = 1 << 30;
+        let disk = fixture.clone_disk();
         disk.fail_from_step(step_index);
         cluster.crash_node(PRIMARY);
         cluster.machines[PRIMARY].disk = disk.clone();
@@ -139,7 +139,7 @@ fn first_start_waits_for_the_voters_but_not_for_a_follower_that_was_removed() {
     cluster.get_database(PRIMARY).append_membership(&membership);
     run_stages(&cluster.get_database(PRIMARY));
     cluster.restart_node(PRIMARY, None);
-    cluster.assert_node_waits(PRIMARY, "followers 1, which");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1"]);
     cluster.start_node(1).unwrap();
     cluster.wait_for_state(PRIMARY, State::Serving);
 }
