@@ -192,9 +192,11 @@ impl NodeState {
             (Phase::Serving | Phase::CatchingUp { .. }, _) if is_fetch => {}
             _ if shared.is_resuming() => {
                 let wait = shared.get_wait(&self.options).map(|wait| wait.message);
-                return Err(
-                    postpone(format!("the upstream is {}", wait.unwrap_or_default())).into(),
+                let reason = format!(
+                    "the upstream is not the primary again yet: {}",
+                    wait.unwrap_or_default()
                 );
+                return Err(postpone(reason).into());
             }
             (Phase::Serving, None) => {}
             // An empty node learns only from the log who the primary is, which may need its vote.

@@ -262,6 +262,9 @@ impl Supervisor {
         match &mut self.role_state {
             RoleState::Lead(leader) => leader.handle_answer(now, call, &state),
             RoleState::Follow(_) | RoleState::Campaign(_) => {
+                if self.context.node.get_shared().is_resuming() {
+                    self.context.node.store_later_members(now, &state);
+                }
                 self.context.node.advance_quorum_lsn_from_peer(&state);
                 (self.context.outage.last_answers).insert(state.peer.node_id, state);
             }

@@ -111,9 +111,13 @@ impl FailureDetector {
             return None;
         }
         self.is_surveying = false;
+        let has_starting_primary = !own.is_resuming
+            && (node.get_membership()).is_some_and(|logged| needs_last_primary(&logged.membership))
+            && (survey.get_answers().iter())
+                .any(|state| state.is_resuming && has_led_last_term(state));
         let running = survey.get_answers().iter().filter(|state| !state.is_copy);
-        self.ids_without_primary =
-            (primary.is_none()).then(|| running.map(|state| state.peer.node_id).collect());
+        self.ids_without_primary = (primary.is_none() && !has_starting_primary)
+            .then(|| running.map(|state| state.peer.node_id).collect());
         self.next_poll_at =
             now + self.choose_survey_interval(now, context, &own, primary.is_some());
         match &primary {
@@ -222,15 +226,14 @@ impl FailureDetector {
     ) {
         self.check_configured_upstream(context, own, primary);
         let (node, peer) = (&context.node, &primary.peer);
-        if own.is_resuming {
-            node.update_shared(|shared| shared.end_resumption());
-        }
+        node.update_shared(|shared| shared.end_resumption());
         let is_new = own.log.is_some_and(|log| log.term < primary.term);
         let (follows_primary, is_halted) = (
             node.follows_primary(),
             node.get_shared().get_halt().is_some(),
         );
         node.try_update_record(|record| {
+            record.term = record.term.max(primary.term);
             if follows_primary {
                 record.primary = Some(peer.clone());
             } else if is_new || (record.fallbacks.is_empty() && !is_halted) {
@@ -361,7 +364,12 @@ impl FailureDetector {
         });
         // A node that has only withheld its pre-vote is not missing.
         let wait = match &mandate {
-            Err(wait) if wait.reason == WaitReason::LsnLimit => Some(wait.clone()),
+            Err(wait) if wait.reason == WaitReason::LsnLimit => {
+                if node.get_role() == Role::Primary && support.find_source().is_none() {
+                    node.update_shared(|shared| shared.allow_reads());
+                }
+                Some(wait.clone())
+            }
             Err(_) => Support::new(context, own, answers)?
                 .choose_mandate(now, overrides)
                 .err(),

@@ -81,11 +81,11 @@ pub(crate) fn names_followers(membership: &Membership) -> bool {
     (membership.list_voter_sets()).any(|set| !set.is_synchronous())
 }
 
-/// Returns whether the voters besides `participants` are at most half of each set. They then form no
-/// quorum, and `participants` hold each synchronous commit.
+/// Returns whether the voters besides `participants` are at most half of each synchronous set. They
+/// then elect no primary, and `participants` hold each synchronous commit.
 pub(super) fn has_half_of_voters(membership: &Membership, participants: &[Participant]) -> bool {
     (membership.list_voter_sets())
-        .all(|set| 2 * count_voters(set, participants) >= set.voters.len())
+        .all(|set| !set.is_synchronous() || 2 * count_voters(set, participants) >= set.voters.len())
 }
 
 #[cfg(test)]

@@ -128,11 +128,13 @@ impl<'a> Support<'a> {
             ignores_majority,
         } = overrides.promote;
         let declaration = self.check_lost_voters(now);
-        if matches!(declaration, Some(Ok(()))) || (overrides.trusts_directory && self.is_trusted())
-        {
+        let is_declared = matches!(declaration, Some(Ok(())))
+            || (overrides.trusts_directory && self.is_trusted());
+        let has_rival = self.has_absent_forced_candidate();
+        if is_declared && !has_rival {
             return Ok(Mandate::Declared);
         }
-        match self.excludes_other_primaries() {
+        match self.excludes_other_primaries() && !has_rival {
             true if accepts_data_loss => Ok(Mandate::Lossy {
                 lacks_majority: false,
             }),
@@ -149,7 +151,7 @@ impl<'a> Support<'a> {
         if !is_quorum(self.get_membership(), &self.list_participants()) {
             return Err(self.describe_missing_voters());
         }
-        self.check_followers()
+        self.check_followers(self.list_required_peers())
     }
 
     fn check_election(&self, now: Duration) -> Result<(), WaitStatus> {
@@ -166,11 +168,36 @@ impl<'a> Support<'a> {
         if missing.clone().next().is_none() || !missing.all(|peer| self.is_lost(peer.node_id)) {
             return None;
         }
-        if !(needs_last_primary(membership) || has_half_of_voters(membership, &participants)) {
+        if !has_half_of_voters(membership, &participants) {
             return None;
         }
-        let result = (self.check_last_primary()).and_then(|()| self.check_followers());
+        // The lost voters of an asynchronous primary may have promoted any follower.
+        let relayed_ids = &self.context.outage.relayed_ids;
+        let followers = membership
+            .followers
+            .iter()
+            .filter(|peer| !relayed_ids.contains(&peer.node_id));
+        let peers = followers
+            .cloned()
+            .chain(self.list_required_peers())
+            .collect();
+        let result = (self.check_last_primary()).and_then(|()| self.check_followers(peers));
         Some(result.and_then(|()| self.check_candidate_disk(now)))
+    }
+
+    /// Returns whether a supporter has voted in a forced promotion whose candidate may have won it.
+    fn has_absent_forced_candidate(&self) -> bool {
+        let is_absent = |peer: &Peer| {
+            !self.is_lost(peer.node_id)
+                && self
+                    .supporters
+                    .iter()
+                    .all(|state| state.peer.node_id != peer.node_id)
+        };
+        (self.supporters.iter()).any(|state| {
+            !is_same_generation(self.log.term, state.term)
+                && state.primary.as_ref().is_some_and(is_absent)
+        })
     }
 
     /// Returns whether the operator's trust in the directories of the supporters replaces an election.
@@ -178,9 +205,6 @@ impl<'a> Support<'a> {
         let membership = self.get_membership();
         let was_primary =
             self.own.led_term >= self.log.term || membership.primary_id == self.own.peer.node_id;
-        if needs_last_primary(membership) {
-            return was_primary;
-        }
         let states = self.supporters.iter();
         let mut participants = Vec::new();
         for state in states.filter(|state| state.is_trusted || !state.is_copy) {
@@ -191,9 +215,11 @@ impl<'a> Support<'a> {
             participants
                 .extend((admitted_ids.map(|id| (node_id, id))).filter(|_| state.is_trusted));
         }
-        let is_majority = |set: &VoterSet| 2 * count_voters(set, &participants) > set.voters.len();
-        is_quorum(membership, &participants)
-            || (was_primary && membership.list_voter_sets().all(is_majority))
+        let is_sufficient = |set: &VoterSet| {
+            !set.is_synchronous() || 2 * count_voters(set, &participants) > set.voters.len()
+        };
+        (was_primary && membership.list_voter_sets().all(is_sufficient))
+            || (!needs_last_primary(membership) && is_quorum(membership, &participants))
     }
 
     /// Returns whether the missing voters can neither form a quorum nor force a promotion likewise.
@@ -225,10 +251,22 @@ impl<'a> Support<'a> {
         .collect()
     }
 
-    /// Returns the supporters that have led the last term of the log, or a later one.
+    /// Returns the supporters that are certain to belong to this database.
+    fn list_members(&self) -> impl Iterator<Item = &'a MemberState> {
+        let node_id = self.own.peer.node_id;
+        (self.supporters.iter().copied())
+            .filter(move |state| !state.is_empty || state.members.contains(node_id))
+    }
+
+    /// Returns the last term that is known to have had a primary.
+    fn get_primary_term(&self) -> u64 {
+        (self.list_members().map(|state| state.primary_term)).fold(self.log.term, u64::max)
+    }
+
+    /// Returns the supporters that have led that term, or a later one.
     fn list_last_primaries(&self) -> impl Iterator<Item = &'a MemberState> + Clone {
-        let log_term = self.log.term;
-        (self.list_counted()).filter(move |state| state.led_term >= log_term && !state.is_empty)
+        let term = self.get_primary_term();
+        (self.list_counted()).filter(move |state| state.led_term >= term && !state.is_empty)
     }
 
     /// Returns whether a supporter is the very process that has led, and so holds each commit.
@@ -261,7 +299,7 @@ impl<'a> Support<'a> {
         Err(WaitStatus::new(
             WaitReason::ForcedPromotion,
             "a forced promotion has not finished here; start its node, or stop that for good and \
-             run `waybill promote --accept-data-loss` again",
+             run `waybill promote --accept-data-loss` again, with --without-majority if it asks for that",
         ))
     }
 
@@ -275,7 +313,7 @@ impl<'a> Support<'a> {
             "waiting for the primary of term {} at {}, whose last commits no follower may hold; \
              start it on its current disk, or if that disk is lost, run `waybill promote \
              --accept-data-loss`",
-            self.log.term,
+            self.get_primary_term(),
             self.context.survey.describe_addresses(&primary)
         );
         Err(WaitStatus::for_nodes(
@@ -322,7 +360,7 @@ impl<'a> Support<'a> {
         }
         if needs_followers {
             // A follower stores the name of a new one before that gets any frame.
-            let lists = self.supporters.iter().map(|state| &state.members);
+            let lists = self.list_members().map(|state| &state.members);
             let later_lists =
                 lists.filter(|members| members.is_required && members.rank > self.log);
             peers.extend(later_lists.flat_map(|members| members.peers.iter().cloned()));
@@ -336,8 +374,11 @@ impl<'a> Support<'a> {
         peers
     }
 
-    fn check_followers(&self) -> Result<(), WaitStatus> {
-        let (mut peers, participants) = (self.list_required_peers(), self.list_participants());
+    /// Checks that each of `peers` is a supporter or lost.
+    fn check_followers(&self, mut peers: Vec<Peer>) -> Result<(), WaitStatus> {
+        let participants = self.list_participants();
+        peers.sort_by_key(|peer| peer.node_id);
+        peers.dedup_by_key(|peer| peer.node_id);
         peers.retain(|peer| {
             !includes_node(&participants, peer.node_id) && !self.is_lost(peer.node_id)
         });
@@ -571,12 +612,14 @@ pub(super) fn describe_missing_voters(
             join_addresses(&restarted)
         );
     }
-    let mut undeclared = absent.clone();
+    let mut silent = absent;
+    silent.retain(|peer| !context.survey.has_answered(peer));
+    let mut undeclared = silent.clone();
     undeclared.retain(|peer| !context.outage.lost_ids.contains(&peer.node_id));
     message += &format_loss_advice(&undeclared);
-    if !(needs_last_primary(membership) || has_half_of_voters(membership, participants)) {
+    if !has_half_of_voters(membership, participants) {
         message += "; if most voters are lost, run `waybill promote --accept-data-loss \
                     --without-majority`";
     }
-    WaitStatus::for_nodes(WaitReason::Voters, absent, message)
+    WaitStatus::for_nodes(WaitReason::Voters, silent, message)
 }

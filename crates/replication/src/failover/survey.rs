@@ -96,6 +96,7 @@ struct Latency {
     action: Duration,
     answered_at: Duration,
     node_id: Option<NodeId>,
+    is_copy: bool,
 }
 
 impl Survey {
@@ -188,6 +189,7 @@ impl Survey {
     ) {
         let latency = self.latencies.entry(call.address.clone()).or_default();
         (latency.answered_at, latency.node_id) = (now, Some(state.peer.node_id));
+        latency.is_copy = state.is_copy;
         if call.is_description {
             latency.description = now.saturating_sub(call.started_at);
         } else {
@@ -228,6 +230,12 @@ impl Survey {
     /// Returns the node that has answered the last finished call to `address`.
     pub fn get_node_id(&self, address: &str) -> Option<NodeId> {
         self.latencies.get(address)?.node_id
+    }
+
+    /// Returns whether `peer` itself, and no copy of it, has answered the last finished call to it.
+    pub fn has_answered(&self, peer: &Peer) -> bool {
+        (self.latencies.get(&peer.address))
+            .is_some_and(|latency| latency.node_id == Some(peer.node_id) && !latency.is_copy)
     }
 
     /// Returns whether the last finished call to `address` has failed.

@@ -35,6 +35,8 @@ struct Progress {
     confirmed_at: Option<Timestamp>,
     /// The epoch frame or the last frame that has changed the quorums, until it has a quorum.
     pending_lsn: Option<Lsn>,
+    /// Whether a quorum knows of this term, so that further frames may follow the epoch frame.
+    may_append: bool,
     /// The members that no earlier member has stored yet, and the LSN of the frame that names each.
     /// An old disk of the primary would not learn of them, so they get no frames.
     unannounced: BTreeMap<NodeId, Lsn>,
@@ -78,6 +80,7 @@ impl QuorumTracker {
             followers: BTreeMap::new(),
             confirmed_at: None,
             pending_lsn: Some(first_lsn),
+            may_append: false,
             unannounced: BTreeMap::new(),
             applicants: BTreeMap::new(),
             needs_review: false,
@@ -120,9 +123,9 @@ impl QuorumTracker {
             if progress.is_announced(voter.peer.node_id) {
                 (progress.unannounced).retain(|_, lsn| Some(*lsn) > report.members_lsn);
             }
-            let pending_lsn = progress.pending_lsn;
+            let state = (progress.pending_lsn, progress.may_append);
             self.advance_quorum(now, progress);
-            has_changed |= pending_lsn != progress.pending_lsn;
+            has_changed |= state != (progress.pending_lsn, progress.may_append);
             progress.needs_review |= has_changed;
             match progress.is_duplicate(sender_id) {
                 true => ReportEffect::DuplicateNodeId,
@@ -177,9 +180,7 @@ impl QuorumTracker {
     ) -> Arc<LoggedMembership> {
         let logged = self.with_progress(|progress| {
             assert!(
-                progress
-                    .pending_lsn
-                    .is_none_or(|lsn| lsn > self.first_lsn && !changes_quorums),
+                progress.may_append && !(changes_quorums && progress.pending_lsn.is_some()),
                 "the frame at LSN {:?} has no quorum",
                 progress.pending_lsn
             );
@@ -213,6 +214,11 @@ impl QuorumTracker {
             logged
         });
         logged.expect("the epoch has not ended")
+    }
+
+    /// Returns whether a frame may follow the epoch frame.
+    pub fn may_append(&self) -> bool {
+        (self.with_progress(|progress| progress.may_append)).unwrap_or(false)
     }
 
     /// Returns the epoch frame or the last change of the quorums, while it has no quorum.
@@ -299,6 +305,18 @@ impl QuorumTracker {
         });
         let quorum_lsn = find_reached_value(lsns, has_quorum).min(Some(own_lsn));
         progress.pending_lsn.take_if(|lsn| Some(*lsn) <= quorum_lsn);
+        progress.may_append |= progress.pending_lsn.is_none();
+        if !membership.is_synchronous() {
+            // Each later election needs this primary once a quorum has stored its term, which a
+            // follower does with the members. So one that is far behind delays no restart.
+            let lsns = self.list_values(progress, own_lsn, |report| report.members_lsn);
+            progress.may_append |=
+                find_reached_value(lsns, has_quorum).min(Some(own_lsn)) >= Some(self.first_lsn);
+            if progress.may_append {
+                self.database.advance_quorum_lsn(self.first_lsn);
+            }
+            return;
+        }
 
         let has_copies = |participants: &[Participant]| {
             count_voters(&membership.current, participants) > membership.current.sync_follower_count

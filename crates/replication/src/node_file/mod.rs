@@ -59,6 +59,8 @@ pub(crate) struct NodeRecord {
     pub term: u64,
     /// The last term that this node has won.
     pub led_term: u64,
+    /// See [`MemberState::primary_term`](crate::protocol::MemberState::primary_term).
+    pub primary_term: u64,
     /// A term of which the disk may lack commits that only this node held.
     pub lost_frames_term: Option<u64>,
     pub contents: Contents,
@@ -95,6 +97,7 @@ impl NodeRecord {
             role,
             term: 0,
             led_term: 0,
+            primary_term: 0,
             lost_frames_term: None,
             contents: Contents::Empty,
             is_copy: false,

@@ -38,6 +38,7 @@ impl NodeState {
             // The term of an empty node may be that of another database.
             term: if has_database { record.term } else { 0 },
             led_term: self.get_led_term(&record, database),
+            primary_term: record.primary_term,
             has_led: shared.get_led_term() == Some(record.led_term),
             has_lost_frames: record.is_copy
                 || log.is_some_and(|log| record.lost_frames_term >= Some(log.term)),

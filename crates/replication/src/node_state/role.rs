@@ -11,7 +11,7 @@ use waybill_vfs::StorageError;
 use super::NodeState;
 use crate::failover::QuorumTracker;
 use crate::log_view::{create_member_list, get_frame_rank, get_log_rank};
-use crate::protocol::{Ballot, MemberList};
+use crate::protocol::{Ballot, MemberList, MemberState};
 use crate::wait::format_loss_advice;
 use crate::{NodeId, Peer, Role, WaitReason, WaitStatus};
 
@@ -162,7 +162,7 @@ impl NodeState {
                 record.address = Some(self.options.advertise_address.clone());
             }
         })?;
-        if is_follower {
+        if is_follower && is_resuming {
             self.update_shared(|shared| shared.end_resumption());
         }
         Ok(())
@@ -202,10 +202,39 @@ impl NodeState {
     pub(crate) fn store_members(&self, members: MemberList) -> Result<(), StorageError> {
         let stored = &self.get_record().members;
         if members.is_required || stored.is_required || members.peers != stored.peers {
-            self.update_record(|record| record.members = members.clone())?;
+            self.update_record(|record| {
+                // The list of a ballot has no LSN. An empty node may have stored another database's.
+                if members.is_required && members.rank.lsn > 0 {
+                    let stored_term = record.get_database_id().map_or(0, |_| record.primary_term);
+                    record.primary_term = stored_term.max(members.rank.term);
+                }
+                record.members = members.clone();
+            })?;
         }
         self.publish_members(members);
         Ok(())
+    }
+
+    /// Stores the members in the answer of `peer`, if this node has led the last term of its log and
+    /// they are later than that log. Each may hold commits, even if `peer` is lost before a fetch.
+    pub(crate) fn store_later_members(&self, now: Duration, peer: &MemberState) {
+        let own = self.describe_member(now);
+        let Some(log) = own.log.filter(|log| own.led_term >= log.term) else {
+            return;
+        };
+        let mut members = peer.members.clone();
+        if !(members.is_required && members.contains(own.peer.node_id) && members.rank > log) {
+            return;
+        }
+        if own.members.rank > log {
+            members.rank = members.rank.max(own.members.rank);
+            let earlier =
+                (own.members.peers.iter()).filter(|other| !peer.members.contains(other.node_id));
+            members.peers.extend(earlier.cloned());
+        }
+        members.peers.sort_by_key(|peer| peer.node_id);
+        self.publish_members(members.clone());
+        self.try_update_record(|record| record.members = members);
     }
 
     /// Makes the streams to followers send `members`.

@@ -36,7 +36,7 @@ pub(crate) struct Shared {
     stream_generation: u64,
     /// Whether the node was the primary when it last stopped, and has found no successor since.
     is_resuming: bool,
-    /// Whether this process has been the primary, or has streamed from one that could commit.
+    /// Whether this process has been the primary, or has found one.
     has_joined_primary: bool,
     /// The last term that this process has won.
     led_term: Option<u64>,
@@ -305,7 +305,17 @@ impl Shared {
 
     /// Records that another node is the primary.
     pub fn end_resumption(&mut self) {
-        self.is_resuming = false;
+        (self.is_resuming, self.has_joined_primary) = (false, true);
+    }
+
+    /// Lets a former primary answer reads, which holds all commits but cannot start a term.
+    pub fn allow_reads(&mut self) {
+        assert!(
+            matches!(self.phase, Phase::CatchingUp { .. }),
+            "phase {:?}",
+            self.phase
+        );
+        self.phase = Phase::CatchingUp { is_readable: true };
     }
 
     pub fn announce_stop(&mut self) {
@@ -644,7 +654,7 @@ impl Shared {
         let writable = match &self.duty {
             Duty::Primary(_) if self.phase == Phase::Serving => readable.clone(),
             Duty::Primary(_) => Err(unavailable),
-            _ if self.is_resuming && !self.phase.is_readable() => Err(unavailable),
+            _ if self.is_resuming => Err(unavailable),
             _ if primary_address == options.advertise_address => {
                 Err(Unavailable::Loading("the primary is changing".to_owned()))
             }

@@ -110,6 +110,8 @@ pub struct MemberState {
     pub term: u64,
     /// The last term that its directory has won.
     pub led_term: u64,
+    /// The last term whose asynchronous primary has sent it the members, directly or through a relay.
+    pub primary_term: u64,
     /// Whether this very process has won `led_term`, and so holds all that was acknowledged in it.
     pub has_led: bool,
     /// Whether its disk may lack commits that it has acknowledged in the term of `log`.

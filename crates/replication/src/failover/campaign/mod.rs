@@ -150,6 +150,7 @@ impl Campaign {
             Ok(Some(Stage::Won(mut victory))) => {
                 if let Some(request) = self.request.take() {
                     (victory.reply, victory.is_removal) = (request.reply, request.is_removal);
+                    victory.is_restart = false;
                 }
                 return CampaignProgress::Won(*victory);
             }

@@ -8,9 +8,7 @@ use waybill_wal::Lsn;
 use super::Leader;
 use crate::failover::Context;
 use crate::failover::enrollment::{Roster, record_removal};
-use crate::failover::quorum::{
-    has_half_of_voters, has_same_quorums, includes_node, is_quorum, needs_last_primary,
-};
+use crate::failover::quorum::{has_half_of_voters, has_same_quorums, is_quorum};
 use crate::log_view::create_member_list;
 use crate::{NodeId, Peer};
 
@@ -36,10 +34,14 @@ impl Leader {
             }
             next = self.plan_change(now, current, lost_ids).unwrap_or(next);
         }
-        if pending_lsn != Some(self.tracker.first_lsn) {
+        if self.tracker.may_append() {
             self.log_membership(now, next, &applicants, lost_ids);
         }
-        self.needs_forced_promotion(now, lost_ids)
+        let needs_promotion = self.needs_forced_promotion(now, lost_ids);
+        if needs_promotion {
+            context.outage.relayed_ids = self.list_relayed_ids();
+        }
+        needs_promotion
     }
 
     fn observe_followers(&mut self, now: Duration) {
@@ -150,19 +152,41 @@ impl Leader {
         logged.lsn
     }
 
-    /// Returns whether the voters that are not declared lost are all live, suffice for a forced
+    /// Returns whether the members that are not declared lost are all present, suffice for a forced
     /// promotion, and form no quorum.
     fn needs_forced_promotion(&self, now: Duration, lost_ids: &[NodeId]) -> bool {
         let (logged, participants) = (
             self.get_membership(),
             self.create_roster(now).list_participants(),
         );
+        !is_quorum(&logged.membership, &participants)
+            && has_half_of_voters(&logged.membership, &participants)
+            && self.list_missing_members(lost_ids).is_empty()
+    }
+
+    /// Returns the members besides `lost_ids` that are not live, nor followers of a live relay.
+    pub(super) fn list_missing_members(&self, lost_ids: &[NodeId]) -> Vec<Peer> {
+        let (logged, relayed_ids) = (self.get_membership(), self.list_relayed_ids());
         let membership = &logged.membership;
-        let is_accounted_for = |peer: &Peer| {
-            includes_node(&participants, peer.node_id) || lost_ids.contains(&peer.node_id)
+        let is_missing = |&&Peer { node_id, .. }: &&Peer| {
+            !(node_id == membership.primary_id
+                || self.is_live(node_id)
+                || lost_ids.contains(&node_id)
+                || (relayed_ids.contains(&node_id) && !membership.has_vote(node_id)))
         };
-        !is_quorum(membership, &participants)
-            && membership.list_voters().all(is_accounted_for)
-            && (needs_last_primary(membership) || has_half_of_voters(membership, &participants))
+        membership
+            .list_members()
+            .filter(is_missing)
+            .cloned()
+            .collect()
+    }
+
+    fn list_relayed_ids(&self) -> Vec<NodeId> {
+        let streams = self.node.streams.lock();
+        let relays = (streams.list_followers()).filter(|relay| self.is_live(relay.peer.node_id));
+        (relays
+            .flat_map(|relay| &relay.descendants)
+            .map(|peer| peer.node_id))
+        .collect()
     }
 }

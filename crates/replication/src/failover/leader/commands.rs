@@ -7,7 +7,7 @@ use waybill_engine::Membership;
 use super::Leader;
 use crate::failover::enrollment::{MAX_VOTER_COUNT, Roster, record_removal};
 use crate::failover::member_names::{find_lost_member, find_member, has_name};
-use crate::failover::quorum::{has_half_of_voters, includes_node, is_quorum, needs_last_primary};
+use crate::failover::quorum::{has_half_of_voters, is_quorum};
 use crate::failover::{AdminCommand, AdminError, AdminReply, Context, LoggedChange};
 use crate::wait::{format_loss_advice, join_addresses};
 use crate::{NodeId, Peer};
@@ -66,7 +66,7 @@ impl Leader {
         self.next_review_at = now;
     }
 
-    /// Returns the command to queue, or `None` for a loss that waits for further absent voters.
+    /// Returns the command to queue, or `None` for a loss that waits for further absent members.
     fn check_command(
         &self,
         now: Duration,
@@ -95,20 +95,15 @@ impl Leader {
         let running_ids: Vec<NodeId> = participants.iter().map(|&(node_id, _)| node_id).collect();
         let members = list_removable_members(membership);
         let node_id = find_lost_member(&members, name, &running_ids, lost_ids)?;
-        let is_lost = |other_id| other_id == node_id || lost_ids.contains(&other_id);
         let can_continue = is_quorum(membership, &participants) || !membership.has_vote(node_id);
-        let other_ids = (membership.list_voters().map(|peer| peer.node_id))
-            .filter(|&other_id| !is_lost(other_id) && !includes_node(&participants, other_id));
-        let other_ids: Vec<NodeId> = other_ids.collect();
+        let missing = self.list_missing_members(&[&lost_ids[..], &[node_id]].concat());
+        // They may still return.
         participants.extend(
-            other_ids
+            missing
                 .iter()
-                .map(|&other_id| (other_id, self.node.process_id)),
+                .map(|peer| (peer.node_id, self.node.process_id)),
         );
-        if !(can_continue
-            || needs_last_primary(membership)
-            || has_half_of_voters(membership, &participants))
-        {
+        if !(can_continue || has_half_of_voters(membership, &participants)) {
             return Err(format!(
                 "with {name}, most voters would be lost, which may have elected another primary; \
                  run `waybill promote --accept-data-loss --without-majority` on this node"
@@ -117,7 +112,7 @@ impl Leader {
         tracing::warn!(%node_id, "the operator has declared a member lost");
         lost_ids.push(node_id);
         let command = AdminCommand::RemoveLostNode(node_id.to_string());
-        Ok((can_continue || other_ids.is_empty()).then_some(command))
+        Ok((can_continue || missing.is_empty()).then_some(command))
     }
 
     /// Logs or refuses the queued command. No change may be in progress. Returns whether it has logged.

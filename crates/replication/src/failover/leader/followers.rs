@@ -37,9 +37,12 @@ impl Leader {
         let has_live_member = (self.live.iter())
             .any(|follower| self.tracker.is_announced(follower.voter.peer.node_id));
         let timeout = self.node.options.timings.election_timeout;
+        // Until a quorum has answered since then, it may have promoted that follower.
+        let confirmed_time = self.tracker.get_confirmed_time(now);
         let is_expired = |node_id| {
             has_live_member
-                && (self.absent_members.get(&node_id)).is_some_and(|&since| now >= since + timeout)
+                && (self.absent_members.get(&node_id))
+                    .is_some_and(|&since| confirmed_time >= Some((since + timeout).into()))
         };
         let current = self.get_membership();
         let membership = &current.membership;

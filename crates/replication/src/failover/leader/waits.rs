@@ -9,7 +9,7 @@ use crate::failover::Context;
 use crate::failover::quorum::is_quorum;
 use crate::failover::support::describe_missing_voters;
 use crate::protocol::Report;
-use crate::wait::join_addresses;
+use crate::wait::{format_loss_advice, join_addresses};
 use crate::{Peer, WaitReason, WaitStatus};
 
 impl Leader {
@@ -33,6 +33,24 @@ impl Leader {
         if (is_unconfirmed && !is_quorum(membership, &participants))
             || (is_absent_for_long && live_count <= count && count < voter_count)
         {
+            let missing = self.list_missing_members(&context.outage.lost_ids);
+            if !missing.is_empty()
+                && missing
+                    .iter()
+                    .all(|peer| !membership.has_vote(peer.node_id))
+            {
+                let message = format!(
+                    "MAXLAG is refused until the remaining followers answer, as the lost voters may \
+                     have promoted one of them (absent: {}){}",
+                    join_addresses(&missing),
+                    format_loss_advice(&missing)
+                );
+                return Some(WaitStatus::for_nodes(
+                    WaitReason::Followers,
+                    missing,
+                    message,
+                ));
+            }
             let clause = describe_missing_voters(context, membership, &participants);
             let cause = match membership.is_synchronous()
                 || self.database.get_applied_lsn() < self.tracker.first_lsn
