@@ -165,7 +165,6 @@ fn old_copy_of_a_follower_that_knows_no_peer_follows_the_primary_of_its_own_term
     cluster.restart_node(PRIMARY, Some(copy));
     cluster.declare_predecessor_lost(successor, PRIMARY);
     assert_eq!(wait_for_direct_followers(&mut cluster, &indexes), successor);
-    
 }
 
 #[test]

@@ -3,7 +3,6 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use waybill_cluster_driver::Invariant;
 use waybill_replication::{Role, State, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY};

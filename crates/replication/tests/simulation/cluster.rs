@@ -98,7 +98,11 @@ impl Cluster {
         let follow = upstream_index.map(|index| index.to_string());
         let options = create_options(&index.to_string(), follow.as_deref());
         let origin = Duration::from_secs(1000 * (index as u64 * 3 % 5));
-        let machine = Machine::new(disk, options, self.time.create_clock(origin, origin / 100_000));
+        let machine = Machine::new(
+            disk,
+            options,
+            self.time.create_clock(origin, origin / 100_000),
+        );
         self.machines.push(machine);
         index
     }

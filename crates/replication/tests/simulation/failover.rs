@@ -205,7 +205,7 @@ fn disk_from_before_the_first_enrollment_never_elects_itself() {
             (0..3).any(|index| cluster.get_node(index).get_writable().is_ok())
         });
         cluster.wait_for_state(PRIMARY, State::Serving);
-assert_eq!(cluster.get_status(PRIMARY).node_id != node_id, is_copy);
+        assert_eq!(cluster.get_status(PRIMARY).node_id != node_id, is_copy);
     }
 }
 
@@ -327,7 +327,7 @@ fn deposed_copy_of_a_primary_does_not_serve_from_a_stale_asynchronous_follower()
 
     cluster.start_node(successor).unwrap();
     cluster.assert_node_waits(successor, WaitReason::Voters, &["0"]);
-cluster.declare_lost(successor, PRIMARY);
+    cluster.declare_lost(successor, PRIMARY);
     cluster.wait_for_state(PRIMARY, State::Serving);
     assert!(cluster.get_database(PRIMARY).get_applied_lsn() >= shown_lsn);
 }

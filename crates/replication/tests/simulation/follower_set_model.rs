@@ -132,12 +132,12 @@ fn check_rollback(seed: u64) {
         history.cluster.start_node(index).unwrap();
     }
     // A disk from before the last restart cannot show that it holds the last commits.
-history.cluster.run_for(Duration::from_secs(5));
-let wait = history.cluster.get_status(PRIMARY).wait;
-if wait.is_some_and(|wait| wait.reason == WaitReason::LastPrimary) {
-    history.submit_command(FORCE_PROMOTE);
-}
-let primary = history.cluster.wait_for_primary();
+    history.cluster.run_for(Duration::from_secs(5));
+    let wait = history.cluster.get_status(PRIMARY).wait;
+    if wait.is_some_and(|wait| wait.reason == WaitReason::LastPrimary) {
+        history.submit_command(FORCE_PROMOTE);
+    }
+    let primary = history.cluster.wait_for_primary();
     assert!(history.find_last_commit(primary) >= shown_commit);
 }
 

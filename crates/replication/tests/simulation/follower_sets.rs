@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::{AdminCommand, AdminResult, State, WaitReason};
+use waybill_replication::{JUMP_LENGTH, AdminCommand, AdminResult, State, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, PROMOTE_WITHOUT_MAJORITY, create_cluster};
@@ -318,7 +318,7 @@ fn follower_that_is_rolled_back_to_an_earlier_node_id_does_not_answer_for_its_la
     let node_id = cluster.get_status(FOLLOWER).node_id;
     cluster.restart_node(FOLLOWER, Some(backup));
     cluster.restart_node(PRIMARY, None);
-    cluster.assert_node_waits(PRIMARY, WaitReason::Followers, &["1"]);
+    assert_eq!(cluster.observe_wait(PRIMARY).nodes[0].node_id, node_id);
     cluster.declare_lost(PRIMARY, FOLLOWER);
     cluster.wait_for_convergence(FOLLOWER);
 }
@@ -485,7 +485,7 @@ fn election_names_a_lost_voter_of_an_uncommitted_membership() {
     let mut cluster = create_cluster(1, 1);
     cluster.machines[FOLLOWER].is_log_stalled = true;
     let voter = cluster.start_follower(PRIMARY);
-    let node_id = cluster.get_status(voter).node_id;
+    
     cluster.run_for(ABSENCE_TIME);
     assert_eq!(cluster.count_voter_sets(PRIMARY), 2);
     cluster.crash_node(voter);
@@ -582,9 +582,12 @@ fn declared_loss_while_all_later_voters_are_down_elects_an_old_disk_that_reuses_
     cluster.declare_lost(PRIMARY, FOLLOWER);
     cluster.add_follower(PRIMARY);
     cluster.log_command("COMMIT - DELETE parcels later");
-cluster.run_for(ABSENCE_TIME);
-let later_lsn = cluster.get_database(PRIMARY).get_view().get_lsn();
-assert!(later_lsn > JUMP_LENGTH && later_lsn.abs_diff(lsn) > 1_000_000, "{later_lsn} {lsn}");
+    cluster.run_for(ABSENCE_TIME);
+    let later_lsn = cluster.get_database(PRIMARY).get_view().get_lsn();
+    assert!(
+        later_lsn > JUMP_LENGTH && later_lsn.abs_diff(lsn) > 1_000_000,
+        "{later_lsn} {lsn}"
+    );
 }
 
 #[test]

@@ -47,8 +47,15 @@ fn stopping_primary_commits_its_last_frames_and_votes_for_its_successor() {
 #[test]
 fn primary_with_a_low_disk_hands_over_once_to_a_voter_with_room() {
     // The successors must be a majority of the five voters.
-let cases: [(&[usize], bool); 6] = [(&[0], true), (&[0, 1], true), (&[0, 4], true), (&[0, 1, 2], false), (&[0, 3, 4], false), (&[0, 1, 2, 3], false)];
-for (low_indexes, expects_handover) in cases {
+    let cases: [(&[usize], bool); 6] = [
+        (&[0], true),
+        (&[0, 1], true),
+        (&[0, 4], true),
+        (&[0, 1, 2], false),
+        (&[0, 3, 4], false),
+        (&[0, 1, 2, 3], false),
+    ];
+    for (low_indexes, expects_handover) in cases {
         let mut cluster = create_cluster(4, 0);
         let reserve_bytes = 64 << 20;
         for index in 0..5 {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use waybill_cluster_driver::Invariant;
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::{AdminCommand, Role, State, WaitReason};
+use waybill_replication::{AdminCommand, State, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY, create_primary_disk};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster, has_same_data};

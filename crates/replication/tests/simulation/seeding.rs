@@ -5,7 +5,7 @@ use std::time::Duration;
 use waybill_engine::Outcome;
 use waybill_replication::protocol::{Channel, CloseReason, Hello, Message, Purpose};
 use waybill_replication::{
-    AdminCommand, NodeId, Peer, ProcessId, PromoteOptions, Sender, State, Unavailable, WaitReason,
+    AdminCommand, NodeId, Peer, ProcessId, PromoteOptions, Sender, State, Unavailable,
 };
 use waybill_store::{Checkpoint, IoMode};
 
@@ -537,9 +537,14 @@ fn old_disk_that_loses_its_seed_source_waits_for_each_known_follower() {
         cluster.run_for(Duration::from_secs(15));
         cluster.declare_lost(PRIMARY, source);
         let wait = cluster.observe_wait(PRIMARY);
-assert!(wait.nodes.iter().any(|peer| peer.address == holder.to_string()), "{wait:?}");
+        assert!(
+            wait.nodes
+                .iter()
+                .any(|peer| peer.address == holder.to_string()),
+            "{wait:?}"
+        );
 
-cluster.start_node(holder).unwrap();
+        cluster.start_node(holder).unwrap();
         assert_eq!(cluster.wait_for_primary(), PRIMARY);
         assert_eq!(get_digest(&cluster.get_database(PRIMARY)), expected_digest);
     }

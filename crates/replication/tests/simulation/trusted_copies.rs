@@ -220,7 +220,7 @@ fn trusted_copy_of_a_follower_loses_no_commit_of_the_other_disks() {
     for is_switchover in [false, true] {
         let mut cluster = create_cluster(2, 1);
         let lsn = commit_later_row(&mut cluster);
-if !is_switchover {
+        if !is_switchover {
             (0..3).for_each(|index| cluster.crash_node(index));
         }
         let copy = cluster.machines[1].disk.copy_disk();
@@ -235,7 +235,7 @@ if !is_switchover {
         }
         let primary = cluster.wait_for_primary();
         (cluster.get_database(primary).check_lsn_is_in_history(lsn)).unwrap();
-assert!(cluster.get_database(primary).get_applied_lsn() > lsn);
+        assert!(cluster.get_database(primary).get_applied_lsn() > lsn);
     }
 }
 

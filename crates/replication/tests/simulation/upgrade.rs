@@ -6,7 +6,7 @@ use std::process::Command;
 
 use waybill_engine::Outcome;
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::State;
+use waybill_replication::{State, WaitReason};
 use waybill_vfs::{FileSystem, replace_file};
 use waybill_wal::Lsn;
 

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use waybill_cluster_driver::Invariant;
-use waybill_replication::{WaitReason, AdminCommand, AdminError, PromoteOptions, Role, State};
+use waybill_replication::{AdminCommand, AdminError, Role, State, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster};
@@ -79,10 +78,7 @@ fn deposed_primary_elects_no_node_without_its_earlier_voters() {
         depose_primary(&mut cluster);
         for command in [PROMOTE, FORCE_PROMOTE] {
             let result = cluster.run_admin_command(candidate, command);
-            assert!(
-                matches!(result, Err(AdminError::Refused(_))),
-                "{result:?}"
-            );
+            assert!(matches!(result, Err(AdminError::Refused(_))), "{result:?}");
         }
 
         cluster.crash_node(ABSENT_VOTER);
@@ -173,10 +169,10 @@ fn replacement_of_a_voter_makes_no_majority_without_the_earlier_ones() {
         cluster.set_reachable(2, true);
         cluster.start_node(PRIMARY).unwrap();
         cluster.run_for(SETTLING_TIME);
-cluster.run_admin_command(PRIMARY, command).unwrap();
-cluster.wait_for_state(PRIMARY, State::Serving);
-cluster.run_for(SETTLING_TIME);
-let voters = cluster.get_membership(PRIMARY).current.voters;
+        cluster.run_admin_command(PRIMARY, command).unwrap();
+        cluster.wait_for_state(PRIMARY, State::Serving);
+        cluster.run_for(SETTLING_TIME);
+        let voters = cluster.get_membership(PRIMARY).current.voters;
         let node_ids = [PRIMARY, 1, 2, spare].map(|index| cluster.get_status(index).node_id);
         assert!(voters.iter().map(|voter| voter.peer.node_id).eq(node_ids));
     }
