@@ -51,15 +51,24 @@ impl State {
             self.check_forced_vote(candidate, supporter)?;
         }
         let Directory {
-            process, led_term, ..
+            process,
+            led_term,
+            primary_term,
+            ..
         } = self.directories[supporter];
         let own = &mut self.directories[candidate];
         own.supporters |= 1 << process;
-        own.has_last_primary |= needs_last_primary && led_term >= log_term;
+        if needs_last_primary {
+            let (highest_led_term, highest_primary_term) = &mut own.supporter_terms;
+            *highest_led_term = led_term.max(*highest_led_term);
+            if scenario.has_rule(Rule::StoredPrimaryTerm) {
+                *highest_primary_term = primary_term.max(*highest_primary_term);
+            }
+        }
+        let has_last_primary = own.supporter_terms.0 >= own.supporter_terms.1.max(log_term);
         let Directory {
             term,
             supporters,
-            has_last_primary,
             lost_nodes,
             ..
         } = *own;

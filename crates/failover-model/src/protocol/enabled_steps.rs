@@ -94,6 +94,16 @@ impl State {
                         candidate: other,
                     });
                 }
+                if self.may_report_to(scenario, directory, other)
+                    && self.get_membership(other).is_asynchronous()
+                    && !self.may_append(scenario, other)
+                    && peer.supporters & (1 << own.process) == 0
+                {
+                    steps.push(Step::StoreTerm {
+                        directory,
+                        primary: other,
+                    });
+                }
                 if (self.may_report_to(scenario, directory, other)
                     || self.get_log_rank(other) > self.get_log_rank(directory))
                     && self.may_stream_to(scenario, other, directory)
@@ -213,15 +223,19 @@ impl State {
         })
     }
 
-    /// A primary appends once its epoch frame has a quorum, and bounds its uncommitted frames.
+    /// A primary appends once its epoch frame has a quorum, and bounds its uncommitted frames. An
+    /// asynchronous one needs only a quorum that has stored its term.
     pub(super) fn may_append(&self, scenario: &Scenario, directory: usize) -> bool {
         let frames = || {
             self.list_own_frames(directory)
                 .map(|index| self.frames[index])
         };
         let has_committed_epoch = frames().any(|frame| frame.has_quorum);
-        if self.get_membership(directory).is_asynchronous() {
-            return has_committed_epoch || !scenario.has_rule(Rule::EpochQuorum);
+        let (own, membership) = (self.directories[directory], self.get_membership(directory));
+        if membership.is_asynchronous() {
+            return has_committed_epoch
+                || self.is_quorum(scenario, membership, own.supporters | (1 << own.process))
+                || !scenario.has_rule(Rule::EpochQuorum);
         }
         let uncommitted_count = frames().filter(|frame| !frame.has_quorum).count();
         has_committed_epoch

@@ -126,13 +126,16 @@ struct Directory {
     // Durable.
     term: u8,
     led_term: u8,
+    /// The last term whose asynchronous primary has had it store its members.
+    primary_term: u8,
     last_frame: u8,
     // Volatile.
     process: u8,
     role: Role,
+    /// Those of a candidate, or the processes that have stored the term of a primary.
     supporters: ProcessSet,
-    /// Whether a supporter's `led_term` has reached the term of the candidate's last frame.
-    has_last_primary: bool,
+    /// The highest `led_term` and `primary_term` of a candidate's supporters, if it needs the last primary.
+    supporter_terms: (u8, u8),
     /// The nodes that the operator has declared lost for this candidate.
     lost_nodes: NodeSet,
 }
@@ -173,6 +176,11 @@ pub enum Step {
     Replicate {
         directory: usize,
         source: usize,
+    },
+    /// Stores the term of an asynchronous primary, without any of its frames.
+    StoreTerm {
+        directory: usize,
+        primary: usize,
     },
     AppendData {
         directory: usize,

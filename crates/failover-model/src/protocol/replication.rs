@@ -161,8 +161,8 @@ impl State {
         (
             own.role,
             own.supporters,
-            own.has_last_primary,
+            own.supporter_terms,
             own.lost_nodes,
-        ) = (Role::Follower, 0, false, 0);
+        ) = (Role::Follower, 0, (0, 0), 0);
     }
 }

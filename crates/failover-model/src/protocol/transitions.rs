@@ -19,6 +19,7 @@ impl State {
                 let Directory {
                     term,
                     led_term,
+                    primary_term,
                     last_frame,
                     ..
                 } = self.directories[directory];
@@ -26,6 +27,7 @@ impl State {
                 self.directories[(scenario.node_count + self.copy_count) as usize] = Directory {
                     term,
                     led_term,
+                    primary_term,
                     last_frame,
                     process,
                     role: Role::Follower,
@@ -92,6 +94,13 @@ impl State {
             } => self.cast_vote(scenario, directory, candidate)?,
             Step::Replicate { directory, source } => {
                 self.replicate_frame(scenario, directory, source)
+            }
+            Step::StoreTerm { directory, primary } => {
+                self.step_down(directory);
+                let term = self.directories[primary].term;
+                let own = &mut self.directories[directory];
+                (own.term, own.primary_term) = (term, term);
+                self.directories[primary].supporters |= 1 << self.directories[directory].process;
             }
             Step::AppendData { directory } => {
                 self.data_count += 1;

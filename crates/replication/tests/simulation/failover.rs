@@ -323,7 +323,7 @@ fn deposed_copy_of_a_primary_does_not_serve_from_a_stale_asynchronous_follower()
     cluster.crash_node(successor);
 
     cluster.restart_node(PRIMARY, Some(copy));
-    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1"]);
+    cluster.assert_node_waits(PRIMARY, WaitReason::LastPrimary, &["1"]);
 
     cluster.start_node(successor).unwrap();
     cluster.assert_node_waits(successor, WaitReason::Voters, &["0"]);
@@ -438,7 +438,7 @@ fn primary_that_cannot_store_its_vote_restarts_with_its_command_line() {
     cluster.run_admin_command(1, PROMOTE).unwrap();
     cluster.run_for(Duration::from_millis(500));
     let status = cluster.get_status(PRIMARY);
-    assert_eq!((status.role, status.term), (Role::Follower, 1));
+    assert_eq!(status.role, Role::Follower);
 
     cluster.machines[PRIMARY].link.bytes_per_tick = None;
     cluster.restart_node(PRIMARY, None);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::{JUMP_LENGTH, AdminCommand, AdminResult, State, WaitReason};
+use waybill_replication::{AdminCommand, AdminResult, JUMP_LENGTH, State, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, PROMOTE_WITHOUT_MAJORITY, create_cluster};
@@ -485,7 +485,7 @@ fn election_names_a_lost_voter_of_an_uncommitted_membership() {
     let mut cluster = create_cluster(1, 1);
     cluster.machines[FOLLOWER].is_log_stalled = true;
     let voter = cluster.start_follower(PRIMARY);
-    
+
     cluster.run_for(ABSENCE_TIME);
     assert_eq!(cluster.count_voter_sets(PRIMARY), 2);
     cluster.crash_node(voter);

@@ -291,7 +291,7 @@ fn lost_voter_does_not_prevent_a_lossless_promotion_after_a_restart_of_the_prima
     cluster.restart_node(PRIMARY, None);
     cluster.run_admin_command(FOLLOWER, PROMOTE).unwrap_err();
     cluster.run_for(Duration::from_secs(1));
-    cluster.declare_lost(FOLLOWER, 2);
+    cluster.declare_lost(PRIMARY, 2);
     let digest = get_digest(&cluster.get_database(PRIMARY));
     cluster.run_admin_command(FOLLOWER, PROMOTE).unwrap();
     assert_eq!(get_digest(&cluster.get_database(FOLLOWER)), digest);

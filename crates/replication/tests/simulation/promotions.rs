@@ -249,10 +249,8 @@ fn interrupted_switchover_names_the_lost_voter_that_it_waits_for() {
     cluster.restart_node(2, Some(FaultFileSystem::with_seed(7)));
     cluster.start_node(1).unwrap();
     cluster.assert_node_waits(1, WaitReason::Voters, &["2"]);
-    for index in 0..2 {
-        cluster.declare_lost(index, 2);
-    }
-    cluster.wait_for_primary();
+    cluster.declare_lost(1, 2);
+assert_eq!(cluster.wait_for_primary(), 1);
 }
 
 #[test]

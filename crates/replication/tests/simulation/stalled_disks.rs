@@ -111,11 +111,14 @@ fn forced_promotion_discards_no_commit_of_a_primary_that_answers() {
     }
 }
 
+/// Its vote must be durable, and a restarted primary of three voters needs both others.
 #[test]
-fn follower_whose_supervisor_is_blocked_by_its_disk_confirms_a_restarted_primary() {
+fn restarted_asynchronous_primary_waits_for_a_follower_whose_disk_hangs() {
     let mut cluster = create_cluster(2, 0);
     cluster.machines[2].is_supervisor_stalled = true;
     cluster.restart_node(PRIMARY, None);
+    cluster.observe_wait(PRIMARY);
+    cluster.machines[2].is_supervisor_stalled = false;
     assert_eq!(cluster.wait_for_primary(), PRIMARY);
 }
 

@@ -230,8 +230,8 @@ fn waiting_read_ends_the_send_interval() {
     cluster.wait_for_primary();
     let follower = cluster.add_follower(PRIMARY);
     // The frames of its enrollment are sent at once.
-cluster.run_for(3 * send_interval);
-cluster.commit_rows("first", 1, 8);
+    cluster.run_for(3 * send_interval);
+    cluster.commit_rows("first", 1, 8);
     cluster.wait_for_convergence(follower);
 
     let database = cluster.get_database(follower);

@@ -159,8 +159,7 @@ fn replacement_of_a_voter_makes_no_majority_without_the_earlier_ones() {
         cluster.machines[2].is_frozen = false;
         let command = AdminCommand::RemoveLostNode("3".to_owned());
         if is_lost {
-            let result = cluster.run_admin_command(PRIMARY, command.clone());
-            assert_eq!(result.is_ok(), address == "3", "{result:?}");
+            cluster.run_admin_command(PRIMARY, command.clone()).unwrap();
         }
         cluster.crash_node(PRIMARY);
         let result = cluster.run_admin_command(1, FORCE_PROMOTE);
@@ -277,7 +276,7 @@ fn switchover_and_rise_of_k_wait_for_a_possible_successor() {
         cluster.restart_node(SPARES[1], None);
         cluster.run_for(SETTLING_TIME);
         let add_voter = AdminCommand::AddVoter(SPARES[1].to_string());
-        cluster.run_admin_command(PRIMARY, add_voter).unwrap();
+        cluster.run_admin_command(PRIMARY, add_voter).unwrap_err();
         cluster.run_for(SETTLING_TIME);
 
         let result = cluster.run_admin_command(index, command.clone());
@@ -376,56 +375,38 @@ fn promote_during_enrollment(
     (cluster, winner, enrolled)
 }
 
-fn assert_successor_of_an_enrollment_has_lag(is_winner_voter: bool, has_vote_of_primary: bool) {
-    let (mut cluster, winner, _) = promote_during_enrollment(is_winner_voter, has_vote_of_primary);
-    assert_only_earlier_voter_has_no_lag(&mut cluster, winner);
-}
 
-/// Promotes `ABSENT_VOTER` in a partition from the primary at the index `winner`.
-fn assert_only_earlier_voter_has_no_lag(cluster: &mut Cluster, winner: usize) {
+/// `ABSENT_VOTER` has voted for the primary at the index `winner`, but lacks its frames. It must not
+/// replace that in a partition.
+fn assert_earlier_voter_is_refused(cluster: &mut Cluster, winner: usize) {
     cluster.set_reachable(ABSENT_VOTER, false);
     cluster.run_for(SETTLING_TIME);
-    (cluster.run_admin_command(ABSENT_VOTER, FORCE_PROMOTE)).unwrap();
-    cluster.run_for(SETTLING_TIME);
-    let [lag, earlier_voter_lag] = [winner, ABSENT_VOTER].map(|index| {
-        assert_eq!(cluster.get_status(index).role, Role::Primary);
-        (cluster.get_node(index)).get_lag(cluster.machines[index].get_time())
-    });
-    assert_eq!(earlier_voter_lag, Duration::ZERO);
-    assert!(
-        lag > SETTLING_TIME,
-        "a deposed primary has a lag of {lag:?}"
-    );
+    let error = (cluster.run_admin_command(ABSENT_VOTER, FORCE_PROMOTE)).unwrap_err();
+    assert!(error.to_string().contains("--without-majority"), "{error}");
 
     cluster.machines[PRIMARY].is_frozen = false;
     (PRIMARY..=ABSENT_VOTER).for_each(|index| cluster.set_reachable(index, true));
     cluster.run_for(SETTLING_TIME);
-    assert_eq!(cluster.wait_for_primary(), ABSENT_VOTER);
+    assert_eq!(cluster.wait_for_primary(), winner);
+    assert!(cluster.is_fresh(winner));
 }
 
-#[test]
-fn successor_of_an_enrollment_waits_for_the_earlier_voters() {
-    assert_successor_of_an_enrollment_has_lag(true, false);
-}
+
 
 #[test]
-fn successor_without_a_vote_waits_until_most_followers_hold_an_enrollment() {
-    assert_successor_of_an_enrollment_has_lag(false, false);
-}
-
-#[test]
-fn successor_of_an_enrollment_inherits_the_voter_sets_of_the_old_primary() {
-    for is_winner_voter in [true, false] {
-        assert_successor_of_an_enrollment_has_lag(is_winner_voter, true);
+fn earlier_voter_cannot_replace_the_successor_of_an_enrollment() {
+    for (is_winner_voter, has_vote_of_primary) in [(true, false), (false, false), (true, true), (false, true)] {
+        let (mut cluster, winner, _) = promote_during_enrollment(is_winner_voter, has_vote_of_primary);
+        assert_earlier_voter_is_refused(&mut cluster, winner);
     }
 }
 
 #[test]
-fn second_successor_of_an_enrollment_waits_for_the_earlier_voters() {
+fn earlier_voter_cannot_replace_the_second_successor_of_an_enrollment() {
     let (mut cluster, spare, enrolled) = promote_during_enrollment(false, true);
     cluster.run_for(SETTLING_TIME);
     cluster.crash_node(spare);
     let _reply = cluster.get_node(enrolled).submit_command(FORCE_PROMOTE);
     cluster.wait_until(|cluster| cluster.get_status(enrolled).role == Role::Primary);
-    assert_only_earlier_voter_has_no_lag(&mut cluster, enrolled);
+    assert_earlier_voter_is_refused(&mut cluster, enrolled);
 }
