@@ -207,6 +207,7 @@ impl FailureDetector {
         // The epoch frame of this primary can have arrived on a stream of an earlier term.
         let has_changed = (node.get_membership())
             .is_some_and(|logged| logged.membership.find_voter(node_id) != Some(&primary.peer))
+            || own.primary.as_ref() != Some(&primary.peer)
             || own.log.is_some_and(|log| log.term < primary.term);
         if survey
             .get_node_id(address)
@@ -282,6 +283,20 @@ impl FailureDetector {
             outage,
         } = context;
         let answers = survey.get_answers();
+        // A former primary has no upstream to return to, once a vote or a failed survey has ended its fetch.
+        if follower.is_seeding()
+            && !follower.is_fetching()
+            && node.get_preferred_upstream().is_none()
+        {
+            match answers
+                .iter()
+                .filter(|state| state.log > own.log)
+                .max_by_key(|state| state.log)
+            {
+                Some(source) => follower.fetch_from(now, &source.peer),
+                None => drop(follower.abandon_stalled_seed(now)),
+            }
+        }
         if let Some(address) = follower.get_temporary_seed_source()
             && (!outage.lost_ids.is_empty()
                 || (answers.iter())

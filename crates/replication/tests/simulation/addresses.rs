@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::{WaitReason, AdminCommand, Role, State};
+use waybill_replication::{AdminCommand, Role, State, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster, has_same_data};
@@ -63,7 +63,7 @@ fn promoted_node_stays_the_primary_when_all_addresses_change() {
             }
             assert_eq!(wait_for_direct_followers(&mut cluster, &indexes), PROMOTED);
             assert_eq!(cluster.get_status(PROMOTED).term, 3);
-}
+        }
     }
 }
 
@@ -208,11 +208,11 @@ fn removed_follower_at_the_address_of_a_lost_voter_replaces_it() {
     cluster.assert_node_waits(2, "member remove --lost");
     cluster.declare_lost(PRIMARY, 1);
     cluster.wait_until(|cluster| cluster.get_status(2).upstream_address.is_some());
-cluster.run_for(Duration::from_secs(1));
-cluster.assert_wait(PRIMARY, WaitReason::SyncFollowers, &[]);
-let command = AdminCommand::AddVoter("1".to_owned());
-cluster.run_admin_command(PRIMARY, command).unwrap();
-cluster.wait_for_convergence(2);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.assert_wait(PRIMARY, WaitReason::SyncFollowers, &[]);
+    let command = AdminCommand::AddVoter("1".to_owned());
+    cluster.run_admin_command(PRIMARY, command).unwrap();
+    cluster.wait_for_convergence(2);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use waybill_replication::{WaitReason, State, Unavailable};
+use waybill_replication::{State, Unavailable, WaitReason};
 
 use waybill_faultfs::FaultFileSystem;
 
@@ -177,5 +177,5 @@ fn member_without_a_database_catches_up_through_its_emptied_relay() {
     cluster.restart_node(relay, Some(FaultFileSystem::with_seed(7)));
     cluster.machines[leaf].link.bytes_per_tick = None;
     cluster.declare_predecessor_lost(PRIMARY, relay);
-cluster.wait_for_convergence(leaf);
+    cluster.wait_for_convergence(leaf);
 }

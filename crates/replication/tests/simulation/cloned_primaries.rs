@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use waybill_cluster_driver::Invariant;
-use waybill_replication::{WaitReason, Role, State};
+use waybill_replication::{Role, State, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster};
@@ -22,7 +22,6 @@ fn create_cluster_with_clone() -> (Cluster, usize) {
     let clone = cluster.add_machine(disk, None);
     (cluster, clone)
 }
-
 
 #[test]
 fn clone_that_starts_before_its_original_follows_it() {
@@ -130,7 +129,6 @@ fn clone_with_the_address_of_its_paused_original_accepts_no_write() {
     assert!(cluster.is_writable(PRIMARY));
     assert!(!cluster.is_writable(clone), "two primaries accept writes");
 }
-
 
 #[test]
 fn clone_that_runs_as_a_follower_proves_no_promotion_lossless_for_an_unreachable_original() {

@@ -204,7 +204,11 @@ impl Cluster {
     pub fn observe_wait(&mut self, index: usize) -> WaitStatus {
         for _ in 0..4000 {
             self.run_tick();
-            assert!(self.get_node(index).get_readable().is_err(), "node {index} serves: {}", self.describe_nodes());
+            assert!(
+                self.get_node(index).get_readable().is_err(),
+                "node {index} serves: {}",
+                self.describe_nodes()
+            );
         }
         self.get_status(index).wait.unwrap()
     }
@@ -215,10 +219,19 @@ impl Cluster {
     pub fn assert_node_waits(&mut self, index: usize, _reason: &str) {
         for _ in 0..4000 {
             self.run_tick();
-            assert!(self.get_node(index).get_readable().is_err(), "node {index} serves: {}", self.describe_nodes());
+            assert!(
+                self.get_node(index).get_readable().is_err(),
+                "node {index} serves: {}",
+                self.describe_nodes()
+            );
         }
-        let w=self.get_status(index).wait.unwrap();
-        println!("WAIT {} {:?} {:?} <- {_reason}", std::panic::Location::caller(), w.reason, w.nodes.iter().map(|p| &p.address).collect::<Vec<_>>());
+        let w = self.get_status(index).wait.unwrap();
+        println!(
+            "WAIT {} {:?} {:?} <- {_reason}",
+            std::panic::Location::caller(),
+            w.reason,
+            w.nodes.iter().map(|p| &p.address).collect::<Vec<_>>()
+        );
     }
 
     #[track_caller]
@@ -228,7 +241,12 @@ impl Cluster {
             (wait.reason, addresses)
         });
         let expected = (reason, addresses.iter().map(|&it| it.to_owned()).collect());
-        assert_eq!(wait, Some(expected), "node {index}: {}", self.describe_nodes());
+        assert_eq!(
+            wait,
+            Some(expected),
+            "node {index}: {}",
+            self.describe_nodes()
+        );
     }
 
     /// Returns whether the node is known to have been current within the last second.
@@ -319,7 +337,10 @@ impl Cluster {
     /// Waits until the node at `index` is postponed, and declares its previous node id lost.
     #[track_caller]
     pub fn declare_predecessor_lost(&mut self, primary_index: usize, index: usize) {
-        self.wait_until(|cluster| (cluster.get_status(index).wait).is_some_and(|wait| wait.reason == WaitReason::Followers));
+        self.wait_until(|cluster| {
+            (cluster.get_status(index).wait)
+                .is_some_and(|wait| wait.reason == WaitReason::Followers)
+        });
         self.declare_lost(primary_index, index);
     }
 
@@ -402,7 +423,8 @@ impl Cluster {
     /// Waits until a node accepts writes, and returns its index.
     #[track_caller]
     pub fn wait_for_primary(&mut self) -> usize {
-        let find_primary = |cluster: &Self| (0..cluster.machines.len()).find(|&index| cluster.is_writable(index));
+        let find_primary =
+            |cluster: &Self| (0..cluster.machines.len()).find(|&index| cluster.is_writable(index));
         self.wait_until(|cluster| find_primary(cluster).is_some());
         find_primary(self).unwrap()
     }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use waybill_faultfs::{FaultFileSystem, Survival};
-use waybill_replication::{WaitReason, NodeError, State, initialize_node, read_database_id};
+use waybill_replication::{NodeError, State, WaitReason, initialize_node, read_database_id};
 use waybill_wal::DatabaseId;
 
 use crate::cluster::{Cluster, PRIMARY, create_primary_disk};

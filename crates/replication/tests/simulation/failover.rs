@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use waybill_faultfs::{Fault, FaultFileSystem, Operation};
 use waybill_replication::protocol::{Action, Ballot};
-use waybill_replication::{WaitReason, AdminCommand, Peer, PromoteOptions, Role, State};
+use waybill_replication::{AdminCommand, Peer, PromoteOptions, Role, State, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY, TICK};
 use crate::support::{get_digest, submit_command};
@@ -195,12 +195,12 @@ fn disk_from_before_the_first_enrollment_never_elects_itself() {
         let last_lsn = cluster.get_database(PRIMARY).get_applied_lsn();
         cluster.restart_node(PRIMARY, Some(old_disk));
         cluster.wait_until(|cluster| {
-            
             let has_caught_up =
                 cluster.get_database(PRIMARY).get_appended_position().lsn >= last_lsn;
             assert!(
                 cluster.describe_member(PRIMARY).role == Role::Follower || has_caught_up,
-                "{}", cluster.describe_nodes()
+                "{}",
+                cluster.describe_nodes()
             );
             (0..3).any(|index| cluster.get_node(index).get_writable().is_ok())
         });
@@ -324,7 +324,7 @@ fn deposed_copy_of_a_primary_does_not_serve_from_a_stale_asynchronous_follower()
     cluster.restart_node(PRIMARY, Some(copy));
     cluster.assert_node_waits(PRIMARY, "catching up");
 
-cluster.start_node(successor).unwrap();
+    cluster.start_node(successor).unwrap();
     cluster.declare_predecessor_lost(successor, PRIMARY);
     cluster.wait_for_state(PRIMARY, State::Serving);
     assert!(cluster.get_database(PRIMARY).get_applied_lsn() >= shown_lsn);
@@ -405,9 +405,12 @@ fn power_loss_at_every_step_of_forced_promotion_never_skips_the_jump() {
         let primary_index = if cluster.is_writable(1) { 1 } else { 2 };
         if primary_index == 2 {
             let change = cluster.run_admin_command(2, FORCE_PROMOTE).unwrap();
-            assert!(change.lsn >> 40 > promised_jump_count, "{change:?} reuses a jump");
+            assert!(
+                change.lsn >> 40 > promised_jump_count,
+                "{change:?} reuses a jump"
+            );
         }
-cluster.wait_until(|cluster| {
+        cluster.wait_until(|cluster| {
             cluster.get_node(primary_index).get_writable().is_ok() && has_same_data(cluster, 1, 2)
         });
         assert!(cluster.get_database(primary_index).get_applied_lsn() > 1 << 40);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::{WaitReason, AdminCommand, AdminResult, State};
+use waybill_replication::{AdminCommand, AdminResult, State, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, PROMOTE_WITHOUT_MAJORITY, create_cluster};
@@ -46,23 +46,39 @@ fn assert_follower_is_postponed(cluster: &mut Cluster, index: usize, expected: &
 /// Commits rows that only `holder` receives, stops it, and restarts the primary on `backup` and the
 /// nodes at `indexes`. The primary must wait for `holder`. Returns the digest of those rows.
 #[track_caller]
-fn roll_back_without_holder(cluster: &mut Cluster, backup: FaultFileSystem, holder: usize, indexes: &[usize]) -> (u64, u128) {
+fn roll_back_without_holder(
+    cluster: &mut Cluster,
+    backup: FaultFileSystem,
+    holder: usize,
+    indexes: &[usize],
+) -> (u64, u128) {
     cluster.commit_rows("acknowledged", 5, 10);
     cluster.wait_for_convergence(holder);
-    let (digest, node_id) = (get_digest(&cluster.get_database(PRIMARY)), cluster.get_status(holder).node_id);
+    let (digest, node_id) = (
+        get_digest(&cluster.get_database(PRIMARY)),
+        cluster.get_status(holder).node_id,
+    );
     cluster.crash_node(holder);
     cluster.restart_node(PRIMARY, Some(backup));
     for &index in indexes {
         cluster.start_node(index).unwrap();
     }
     let wait = cluster.observe_wait(PRIMARY);
-    assert!(wait.nodes.iter().any(|peer| peer.node_id == node_id), "{wait:?}");
+    assert!(
+        wait.nodes.iter().any(|peer| peer.node_id == node_id),
+        "{wait:?}"
+    );
     digest
 }
 
 /// As [`roll_back_without_holder`]. Once `holder` returns, the primary must serve its rows.
 #[track_caller]
-fn assert_rollback_awaits(cluster: &mut Cluster, backup: FaultFileSystem, holder: usize, indexes: &[usize]) {
+fn assert_rollback_awaits(
+    cluster: &mut Cluster,
+    backup: FaultFileSystem,
+    holder: usize,
+    indexes: &[usize],
+) {
     let digest = roll_back_without_holder(cluster, backup, holder, indexes);
     cluster.start_node(holder).unwrap();
     assert_eq!(cluster.wait_for_primary(), PRIMARY);
@@ -78,8 +94,8 @@ fn removed_follower_records_its_successor() {
             cluster.crash_node(FOLLOWER);
         }
         // The removal needs a quorum of both voters.
-let result = remove_follower(&mut cluster, AdminCommand::RemoveVoter);
-assert_eq!(result.is_ok(), is_running, "{result:?}");
+        let result = remove_follower(&mut cluster, AdminCommand::RemoveVoter);
+        assert_eq!(result.is_ok(), is_running, "{result:?}");
         cluster.run_for(ABSENCE_TIME);
         cluster.crash_node(FOLLOWER);
         let successor = cluster.start_follower(PRIMARY);
@@ -141,8 +157,8 @@ fn first_voter_of_a_synchronous_primary_waits_until_a_follower_has_recorded_it()
     let backup = cluster.machines[PRIMARY].disk.clone_disk();
     cluster.machines[PRIMARY].options.sync_follower_count = Some(1);
     cluster.restart_node(PRIMARY, None);
-cluster.run_for(ABSENCE_TIME);
-cluster.crash_node(reader);
+    cluster.run_for(ABSENCE_TIME);
+    cluster.crash_node(reader);
     let voter = cluster.start_follower(PRIMARY);
     assert_follower_is_postponed(&mut cluster, voter, "once one of 1 has recorded it");
 
@@ -255,10 +271,10 @@ fn primary_that_is_rolled_back_to_before_its_reelection_fetches_the_log_and_wait
         cluster.run_for(ABSENCE_TIME);
     }
     let digest = roll_back_without_holder(&mut cluster, backup, FOLLOWER, &[]);
-cluster.start_node(FOLLOWER).unwrap();
-cluster.assert_node_waits(PRIMARY, "last primary");
-cluster.run_admin_command(PRIMARY, FORCE_PROMOTE).unwrap();
-assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
+    cluster.start_node(FOLLOWER).unwrap();
+    cluster.assert_node_waits(PRIMARY, "last primary");
+    cluster.run_admin_command(PRIMARY, FORCE_PROMOTE).unwrap();
+    assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
 }
 
 #[test]
@@ -513,12 +529,12 @@ fn lose_voter_and_add_two() -> (Cluster, [usize; 2], FaultFileSystem, u64) {
     let lsn = cluster.get_database(successor).get_view().get_lsn();
 
     cluster.crash_node(stopped_voter);
-(cluster, [successor, stopped_voter], backup, lsn)
+    (cluster, [successor, stopped_voter], backup, lsn)
 }
 
 /// Restarts the primary of [`lose_voter_and_add_two`] on its earlier disk.
 fn roll_back_to_before_later_voters() -> (Cluster, [usize; 2], u64) {
-let (mut cluster, [successor, stopped_voter], backup, lsn) = lose_voter_and_add_two();
+    let (mut cluster, [successor, stopped_voter], backup, lsn) = lose_voter_and_add_two();
     cluster.restart_node(successor, None);
     cluster.restart_node(PRIMARY, Some(backup));
     cluster.assert_node_waits(PRIMARY, "member remove --lost");
@@ -546,10 +562,14 @@ fn declared_loss_elects_no_old_disk_after_a_node_with_later_commits_has_stopped(
     assert_eq!(cluster.get_database(PRIMARY).get_view().get_lsn(), lsn);
 
     cluster.start_follower(PRIMARY);
-    cluster.run_admin_command(PRIMARY, FORCE_PROMOTE).unwrap_err();
-let _reply = cluster.get_node(PRIMARY).submit_command(PROMOTE_WITHOUT_MAJORITY);
-assert_eq!(cluster.wait_for_primary(), PRIMARY);
-assert_eq!(cluster.get_database(PRIMARY).get_view().get_lsn(), lsn);
+    cluster
+        .run_admin_command(PRIMARY, FORCE_PROMOTE)
+        .unwrap_err();
+    let _reply = cluster
+        .get_node(PRIMARY)
+        .submit_command(PROMOTE_WITHOUT_MAJORITY);
+    assert_eq!(cluster.wait_for_primary(), PRIMARY);
+    assert_eq!(cluster.get_database(PRIMARY).get_view().get_lsn(), lsn);
 }
 
 /// No node can detect this: see `docs/promises.md`.
@@ -595,7 +615,7 @@ fn voter_that_is_emptied_during_a_change_of_voters_enrolls_once_it_is_declared_l
     cluster.run_for(ABSENCE_TIME);
     cluster.crash_node(FOLLOWER);
     let command = AdminCommand::AddVoter(OTHER_FOLLOWER.to_string());
-cluster.run_admin_command(PRIMARY, command).unwrap_err();
+    cluster.run_admin_command(PRIMARY, command).unwrap_err();
 
     // If the previous disk has only moved, it can promote itself as one of two voters.
     cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
@@ -608,7 +628,7 @@ cluster.run_admin_command(PRIMARY, command).unwrap_err();
     assert!(!is_voter(&mut cluster));
     cluster.assert_wait(PRIMARY, WaitReason::Voters, &["1"]);
 
-cluster.declare_lost(PRIMARY, FOLLOWER);
+    cluster.declare_lost(PRIMARY, FOLLOWER);
     cluster.wait_until(|cluster| is_voter(cluster) && cluster.is_fresh(PRIMARY));
 }
 
@@ -622,13 +642,16 @@ fn new_follower_waits_for_the_delayed_stream_that_names_it() {
         (0..tick_count).for_each(|_| cluster.run_tick());
         cluster.machines[FOLLOWER].link.bytes_per_tick = Some(0);
         let new_follower = cluster.start_follower(PRIMARY);
-cluster.run_for(Duration::from_millis(100));
+        cluster.run_for(Duration::from_millis(100));
         cluster.machines[FOLLOWER].link.bytes_per_tick = Some(8);
         let mut rank = cluster.describe_member(FOLLOWER).members.rank;
         let node_id = cluster.get_status(new_follower).node_id;
         cluster.wait_until(|cluster| {
             let members = cluster.describe_member(FOLLOWER).members;
-            assert!(members.rank >= rank, "{members:?} replaced the list at {rank:?}");
+            assert!(
+                members.rank >= rank,
+                "{members:?} replaced the list at {rank:?}"
+            );
             rank = members.rank;
             let has_frames = cluster.get_node(new_follower).get_database().is_some();
             assert!(members.contains(node_id) || !has_frames, "{members:?}");

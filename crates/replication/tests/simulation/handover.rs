@@ -63,7 +63,7 @@ fn primary_with_a_low_disk_hands_over_once_to_a_voter_with_room() {
         let command = AdminCommand::SetSyncFollowerCount(1);
         cluster.run_admin_command(PRIMARY, command).unwrap();
         let initial_term = cluster.get_status(PRIMARY).term;
-for &index in low_indexes.iter().rev() {
+        for &index in low_indexes.iter().rev() {
             cluster.run_for(Duration::from_secs(1));
             let disk = &cluster.machines[index].disk;
             disk.set_capacity(Some(disk.get_used_bytes() + reserve_bytes * 9 / 10));
@@ -71,7 +71,8 @@ for &index in low_indexes.iter().rev() {
         cluster.run_for(Duration::from_secs(20));
         let primary = cluster.wait_for_primary();
         assert_eq!(
-            cluster.get_status(primary).term, initial_term + u64::from(expects_handover),
+            cluster.get_status(primary).term,
+            initial_term + u64::from(expects_handover),
             "{low_indexes:?}"
         );
         let has_room = cluster.get_database(primary).get_disk_level() == DiskLevel::Normal;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use waybill_replication::{WaitReason, AdminCommand, Role, State};
+use waybill_replication::{AdminCommand, Role, State, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY};
 use crate::failover::{PROMOTE, create_cluster, has_same_data};
@@ -36,9 +36,9 @@ fn start_copy_from_before_the_first_follower() -> (Cluster, [usize; 2]) {
 fn assert_copy_steps_down_and_rejoins(cluster: &mut Cluster, voters: [usize; 2]) {
     cluster.run_for(Duration::from_secs(5));
     let role = cluster.describe_member(PRIMARY).role;
-assert_eq!(role, Role::Follower, "the copy has been elected");
+    assert_eq!(role, Role::Follower, "the copy has been elected");
 
-// The restarted voter may be on an old disk, and the original of the copy may still exist.
+    // The restarted voter may be on an old disk, and the original of the copy may still exist.
     cluster.assert_node_waits(voters[1], "member remove --lost");
     cluster.declare_lost(voters[0], PRIMARY);
     wait_for_rejoin(cluster, PRIMARY);

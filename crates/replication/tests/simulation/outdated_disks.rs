@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use waybill_cluster_driver::Invariant;
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::{WaitReason, AdminCommand, Role, State};
+use waybill_replication::{AdminCommand, Role, State, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY, create_primary_disk};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster, has_same_data};
@@ -23,7 +23,6 @@ fn create_cluster_with_backup(
     cluster.wait_for_convergence(FOLLOWER);
     (cluster, backup)
 }
-
 
 #[test]
 fn restart_waits_until_followers_report_or_directory_is_trusted() {
@@ -183,7 +182,7 @@ fn clone_replaces_a_lost_voter_at_another_address_if_commits_need_it() {
         }
         cluster.declare_lost(PRIMARY, FOLLOWER);
 
-cluster.wait_until(|cluster| cluster.get_database(PRIMARY).get_applied_lsn() > commit_lsn);
+        cluster.wait_until(|cluster| cluster.get_database(PRIMARY).get_applied_lsn() > commit_lsn);
         cluster.wait_for_convergence(clone);
     }
 }
@@ -219,7 +218,7 @@ fn clone_that_has_found_its_original_follows_it_under_a_new_node_id() {
             assert!(!cluster.is_writable(clone));
             cluster.get_status(clone).node_id != original_id
         });
-cluster.wait_until(|cluster| has_same_data(cluster, clone, primary));
+        cluster.wait_until(|cluster| has_same_data(cluster, clone, primary));
         assert_eq!(cluster.get_status(PRIMARY).node_id, original_id);
     }
 }
@@ -242,7 +241,7 @@ fn old_copy_of_primary_refuses_before_first_commit_and_follower_resumes_with_rig
     let digest = get_digest(&cluster.get_database(FOLLOWER));
     cluster.restart_node(PRIMARY, Some(backup));
     cluster.assert_node_waits(PRIMARY, "halted");
-assert_eq!(
+    assert_eq!(
         get_digest(&cluster.get_node(FOLLOWER).get_readable().unwrap()),
         digest
     );
@@ -294,8 +293,8 @@ fn lost_voter_does_not_prevent_a_lossless_promotion_after_a_restart_of_the_prima
     cluster.run_for(Duration::from_secs(1));
     cluster.declare_lost(FOLLOWER, 2);
     let digest = get_digest(&cluster.get_database(PRIMARY));
-cluster.run_admin_command(FOLLOWER, PROMOTE).unwrap();
-assert_eq!(get_digest(&cluster.get_database(FOLLOWER)), digest);
+    cluster.run_admin_command(FOLLOWER, PROMOTE).unwrap();
+    assert_eq!(get_digest(&cluster.get_database(FOLLOWER)), digest);
 }
 
 #[test]
@@ -318,13 +317,14 @@ fn late_follower_detects_fork_whether_or_not_log_is_retained() {
         cluster.wait_for_state(FOLLOWER, State::Halted);
         cluster.run_for(Duration::from_secs(5));
         assert!(cluster.get_last_error(FOLLOWER).contains("forked"));
-let (lost_lsn, _) = digest;
-(cluster.get_database(PRIMARY).check_lsn_is_in_history(lost_lsn)).unwrap_err();
+        let (lost_lsn, _) = digest;
+        (cluster
+            .get_database(PRIMARY)
+            .check_lsn_is_in_history(lost_lsn))
+        .unwrap_err();
         assert_eq!(get_digest(&cluster.get_database(FOLLOWER)), digest);
-        
     }
 }
-
 
 #[test]
 fn outdated_copy_of_a_primary_serves_only_after_an_override() {
@@ -342,7 +342,10 @@ fn outdated_copy_of_a_primary_serves_only_after_an_override() {
     cluster.assert_node_waits(PRIMARY, "copied");
     cluster.restart_trusted_node(PRIMARY);
     cluster.wait_for_state(PRIMARY, State::Serving);
-    (cluster.get_database(PRIMARY).check_lsn_is_in_history(lost_lsn)).unwrap_err();
+    (cluster
+        .get_database(PRIMARY)
+        .check_lsn_is_in_history(lost_lsn))
+    .unwrap_err();
     cluster.wait_for_convergence(FOLLOWER);
 }
 
@@ -439,7 +442,7 @@ fn successor_that_is_rolled_back_to_before_its_promotion_confirms_no_deposed_pri
 
     cluster.restart_node(successor, Some(backup));
     cluster.assert_node_waits(successor, "last primary");
-cluster.run_admin_command(successor, FORCE_PROMOTE).unwrap();
+    cluster.run_admin_command(successor, FORCE_PROMOTE).unwrap();
     assert_eq!(get_digest(&cluster.get_database(successor)), digest);
     cluster.start_node(PRIMARY).unwrap();
     cluster.wait_until(|cluster| {
@@ -487,21 +490,21 @@ fn primary_that_is_rolled_back_to_before_a_switchover_waits_for_a_forced_promoti
     let backup = cluster.machines[successor].disk.clone_disk();
     cluster.run_admin_command(successor, PROMOTE).unwrap();
     cluster.run_for(Duration::from_secs(1));
-    
+
     cluster.machines[PRIMARY].is_supervisor_stalled = true;
     cluster.restart_node(successor, Some(backup));
     cluster.run_for(Duration::from_secs(1));
     cluster.machines[PRIMARY].is_supervisor_stalled = false;
     cluster.assert_node_waits(successor, "last primary");
-cluster.run_admin_command(successor, FORCE_PROMOTE).unwrap();
-cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, successor));
+    cluster.run_admin_command(successor, FORCE_PROMOTE).unwrap();
+    cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, successor));
 }
 
 #[test]
 fn copy_that_lacks_only_unshipped_commits_reuses_no_lsn() {
     let mut cluster = create_cluster(1, 0);
-// The earlier disk lacks a commit that the primary has acknowledged alone.
-cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
+    // The earlier disk lacks a commit that the primary has acknowledged alone.
+    cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
     let copy = cluster.machines[PRIMARY].disk.copy_disk();
     cluster.commit_rows("unshipped", 1, 10);
     let lsn = cluster.get_database(PRIMARY).get_applied_lsn();
@@ -514,15 +517,15 @@ cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
 #[test]
 fn rollback_that_loses_only_unshipped_commits_looks_like_a_restart() {
     let mut cluster = create_cluster(1, 0);
-// The earlier disk lacks a commit that the primary has acknowledged alone.
-cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
+    // The earlier disk lacks a commit that the primary has acknowledged alone.
+    cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
     let backup = cluster.machines[PRIMARY].disk.clone_disk();
     cluster.commit_rows("unshipped", 1, 10);
     let lsn = cluster.get_database(PRIMARY).get_applied_lsn();
     cluster.restart_node(PRIMARY, Some(backup));
     cluster.wait_for_state(PRIMARY, State::Serving);
     assert_eq!(cluster.get_database(PRIMARY).get_epochs()[1].first_lsn, lsn);
-cluster.wait_for_convergence(FOLLOWER);
+    cluster.wait_for_convergence(FOLLOWER);
 }
 
 #[test]
@@ -538,8 +541,8 @@ fn restart_of_an_asynchronous_primary_leaves_no_gap_in_the_lsns() {
 #[test]
 fn repeated_copies_of_a_primary_keep_its_lsns_below_the_limit() {
     let mut cluster = Cluster::new();
-// The test logs a second epoch in the first term.
-cluster.permit_violations(&[Invariant::SinglePrimary]);
+    // The test logs a second epoch in the first term.
+    cluster.permit_violations(&[Invariant::SinglePrimary]);
     cluster.commit_rows("early", 3, 10);
     let database = cluster.get_database(PRIMARY);
     database.append_epoch(&waybill_engine::EpochStart {
@@ -567,7 +570,8 @@ fn third_node_lets_no_node_replace_the_only_voting_follower() {
     let mut cluster = create_cluster(1, 1);
     cluster.crash_node(FOLLOWER);
     let third = cluster.start_follower(PRIMARY);
-    cluster.run_for(Duration::from_secs(1));cluster.set_reachable(third, false);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.set_reachable(third, false);
     cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
     cluster.run_for(Duration::from_secs(5));
     cluster.set_reachable(third, true);

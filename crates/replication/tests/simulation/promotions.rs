@@ -6,7 +6,7 @@ use std::time::Duration;
 use waybill_cluster_driver::Invariant;
 use waybill_faultfs::{Fault, FaultFileSystem, Operation};
 use waybill_replication::protocol::Action;
-use waybill_replication::{WaitReason, AdminCommand, AdminError, Role, State, StoppedNode};
+use waybill_replication::{AdminCommand, AdminError, Role, State, StoppedNode, WaitReason};
 use waybill_wal::Lsn;
 
 use crate::cluster::{Cluster, PRIMARY};
@@ -57,13 +57,11 @@ fn lsn_of_a_commit_in_an_unknown_term_is_reported_as_discarded() {
         let database = cluster.get_database(PRIMARY);
         let error = database.check_lsn_is_in_history(discarded_lsn).unwrap_err();
         assert!(
-            error
-                .to_string()
-                .contains(&format!("from LSN {kept_lsn} ")),
+            error.to_string().contains(&format!("from LSN {kept_lsn} ")),
             "{error}"
         );
         assert_eq!(database.get_view().get_lsn(), kept_lsn);
-}
+    }
 }
 
 #[test]
@@ -126,12 +124,17 @@ fn promotions_that_do_not_know_each_other_share_no_lsn() {
 fn promotion_by_three_of_five_voters_leaves_the_primary_unable_to_commit() {
     let mut cluster = create_cluster(4, 1);
     (0..2).for_each(|index| cluster.set_reachable(index, false));
-    assert!(!cluster.run_admin_command(2, FORCE_PROMOTE).unwrap().may_lose_commits);
-// Node 1 is the one follower that k asks for, but the two are no majority.
-cluster.machines[1].link.is_silent = false;
-cluster.machines[PRIMARY].is_listening = true;
-let lsn = cluster.get_database(PRIMARY).get_view().get_lsn();
-assert_eq!(commit_row(&mut cluster, PRIMARY, "a"), lsn);
+    assert!(
+        !cluster
+            .run_admin_command(2, FORCE_PROMOTE)
+            .unwrap()
+            .may_lose_commits
+    );
+    // Node 1 is the one follower that k asks for, but the two are no majority.
+    cluster.machines[1].link.is_silent = false;
+    cluster.machines[PRIMARY].is_listening = true;
+    let lsn = cluster.get_database(PRIMARY).get_view().get_lsn();
+    assert_eq!(commit_row(&mut cluster, PRIMARY, "a"), lsn);
 }
 
 #[test]
@@ -183,7 +186,12 @@ fn asynchronous_primary_resumes_after_a_switchover_in_which_it_could_not_vote() 
 /// Stops node 1 when the primary has just voted for it.
 fn interrupt_switchover(cluster: &mut Cluster) {
     let _reply = cluster.get_node(1).submit_command(PROMOTE);
-    cluster.wait_until(|cluster| cluster.describe_member(PRIMARY).vote.is_some_and(|(term, _)| term > 1));
+    cluster.wait_until(|cluster| {
+        cluster
+            .describe_member(PRIMARY)
+            .vote
+            .is_some_and(|(term, _)| term > 1)
+    });
     cluster.crash_node(1);
 }
 
@@ -206,7 +214,7 @@ fn primary_that_has_voted_for_a_lost_candidate_resumes_with_all_commits() {
     interrupt_switchover(&mut cluster);
     cluster.restart_node(1, Some(FaultFileSystem::with_seed(7)));
     assert_eq!(cluster.wait_for_primary(), PRIMARY);
-let database = cluster.get_database(PRIMARY);
+    let database = cluster.get_database(PRIMARY);
     database.check_lsn_is_in_history(lsn).unwrap();
     assert_eq!(get_digest(&database), digest);
     assert!(commit_row(&mut cluster, PRIMARY, "later") > lsn);
@@ -236,15 +244,15 @@ fn follower_that_missed_a_switchover_waits_for_the_stopped_successor() {
 #[test]
 fn interrupted_switchover_names_the_lost_voter_that_it_waits_for() {
     let mut cluster = create_cluster(2, 0);
-    
+
     interrupt_switchover(&mut cluster);
     cluster.restart_node(2, Some(FaultFileSystem::with_seed(7)));
     cluster.start_node(1).unwrap();
     cluster.assert_node_waits(1, "2");
-for index in 0..2 {
-cluster.declare_lost(index, 2);
-}
-cluster.wait_for_primary();
+    for index in 0..2 {
+        cluster.declare_lost(index, 2);
+    }
+    cluster.wait_for_primary();
 }
 
 #[test]
@@ -373,8 +381,8 @@ fn follower_of_two_lost_voters_keeps_its_uncommitted_frames() {
 #[test]
 fn election_after_a_rollback_to_before_asynchronous_commits_reuses_no_lsn() {
     let mut cluster = create_cluster(2, 1);
-// The earlier disk lacks a commit that the primary has acknowledged alone.
-cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
+    // The earlier disk lacks a commit that the primary has acknowledged alone.
+    cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
     let backup = cluster.machines[PRIMARY].disk.clone_disk();
     cluster
         .run_admin_command(PRIMARY, AdminCommand::SetSyncFollowerCount(0))
@@ -429,7 +437,6 @@ fn enroll_voter_during_partition(sync_follower_count: usize) -> Cluster {
     cluster
 }
 
-
 #[test]
 fn asynchronous_switchover_waits_for_the_earlier_voters_after_a_restart_of_the_primary() {
     let mut cluster = enroll_voter_during_partition(0);
@@ -444,7 +451,7 @@ fn asynchronous_switchover_waits_for_the_earlier_voters_after_a_restart_of_the_p
         assert!(!cluster.is_fresh(PRIMARY));
     }
     (2..4).for_each(|index| cluster.set_reachable(index, true));
-cluster.run_for(SETTLING_TIME);
+    cluster.run_for(SETTLING_TIME);
     cluster.run_admin_command(1, PROMOTE).unwrap();
 }
 
@@ -467,8 +474,8 @@ fn primary_on_a_disk_from_before_a_change_of_voters_waits_for_the_earlier_ones()
     cluster.run_for(SETTLING_TIME);
     cluster.restart_node(PRIMARY, Some(backup));
     cluster.assert_node_waits(PRIMARY, "no lease");
-(2..4).for_each(|index| cluster.set_reachable(index, true));
-cluster.wait_until(|cluster| cluster.is_fresh(PRIMARY));
+    (2..4).for_each(|index| cluster.set_reachable(index, true));
+    cluster.wait_until(|cluster| cluster.is_fresh(PRIMARY));
 }
 
 #[test]
@@ -491,7 +498,7 @@ fn removal_of_a_voter_that_is_cut_off_bounds_no_lag() {
         cluster.run_for(SETTLING_TIME);
         assert!(!cluster.is_fresh(PRIMARY));
         cluster.assert_wait(PRIMARY, WaitReason::Voters, &["1"]);
-match is_lost {
+        match is_lost {
             true => cluster.declare_lost(PRIMARY, 1),
             false => cluster.set_reachable(1, true),
         }
@@ -531,9 +538,9 @@ fn neither_half_of_the_synchronous_voters_commits_with_a_new_follower() {
     assert_eq!(commit_row(&mut cluster, PRIMARY, "a"), lsn);
     (0..5).for_each(|index| cluster.set_reachable(index, (2..4).contains(&index)));
     cluster.run_admin_command(2, PROMOTE).unwrap_err();
-(0..5).for_each(|index| cluster.set_reachable(index, true));
-let primary = cluster.wait_for_primary();
-assert!(commit_row(&mut cluster, primary, "b") > lsn);
+    (0..5).for_each(|index| cluster.set_reachable(index, true));
+    let primary = cluster.wait_for_primary();
+    assert!(commit_row(&mut cluster, primary, "b") > lsn);
 }
 
 #[test]
@@ -624,10 +631,10 @@ fn earlier_voters_cannot_replace_a_promoted_node_that_had_no_vote() {
     cluster.set_reachable(2, false);
     cluster.run_for(SETTLING_TIME);
     commit_row(&mut cluster, 4, "a");
-// Nodes 2 and 3 know that node 4 is a voter, and so are too few for a promotion.
-(0..5).for_each(|index| cluster.set_reachable(index, (2..4).contains(&index)));
-let error = cluster.run_admin_command(2, FORCE_PROMOTE).unwrap_err();
-assert!(error.to_string().contains("--without-majority"), "{error}");
+    // Nodes 2 and 3 know that node 4 is a voter, and so are too few for a promotion.
+    (0..5).for_each(|index| cluster.set_reachable(index, (2..4).contains(&index)));
+    let error = cluster.run_admin_command(2, FORCE_PROMOTE).unwrap_err();
+    assert!(error.to_string().contains("--without-majority"), "{error}");
 }
 
 #[test]
@@ -671,8 +678,8 @@ fn lag_needs_no_voters_that_were_replaced_in_synchronous_mode() {
     }
     cluster.run_for(SETTLING_TIME);
     (2..4).for_each(|index| cluster.declare_lost(PRIMARY, index));
-cluster.run_for(SETTLING_TIME);
-let command = AdminCommand::SetSyncFollowerCount(0);
+    cluster.run_for(SETTLING_TIME);
+    let command = AdminCommand::SetSyncFollowerCount(0);
     cluster.run_admin_command(PRIMARY, command).unwrap();
     cluster.run_for(SETTLING_TIME);
     assert!(cluster.is_fresh(PRIMARY));
@@ -803,7 +810,7 @@ fn restart_of_an_abandoned_primary_does_not_halt_a_later_one() {
         cluster.run_for(SETTLING_TIME);
         (cluster.run_admin_command(index, PROMOTE_WITHOUT_MAJORITY)).unwrap();
         commit_row(&mut cluster, index, "a");
-        
+
         if index == abandoned {
             cluster.crash_node(index);
         }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use waybill_engine::Outcome;
 use waybill_replication::protocol::{Channel, CloseReason, Hello, Message, Purpose};
-use waybill_replication::{WaitReason, 
-    AdminCommand, NodeId, Peer, ProcessId, PromoteOptions, Sender, State, Unavailable,
+use waybill_replication::{
+    AdminCommand, NodeId, Peer, ProcessId, PromoteOptions, Sender, State, Unavailable, WaitReason,
 };
 use waybill_store::{Checkpoint, IoMode};
 
@@ -371,7 +371,7 @@ fn seed_from_a_replaced_database_ends_without_a_report_of_damage() {
     let mut cluster = create_cluster(1, 0);
     cluster.commit_rows("a", 10, 100);
     cluster.set_sync_follower_count(1);
-cluster.take_checkpoint(PRIMARY);
+    cluster.take_checkpoint(PRIMARY);
     let machine = &cluster.machines[PRIMARY];
     let (node, now) = (machine.get_node().unwrap().clone(), machine.get_time());
     let (mut sender, mut follower) = (Sender::new(node.clone(), now), Channel::for_follower());

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use waybill_cluster_driver::Invariant;
-use waybill_replication::{WaitReason, AdminCommand, JUMP_LENGTH, State};
+use waybill_replication::{AdminCommand, JUMP_LENGTH, State, WaitReason};
 use waybill_wal::Lsn;
 
 use crate::cluster::{Cluster, PRIMARY};
@@ -17,7 +17,9 @@ fn count_jumps(cluster: &Cluster) -> usize {
 
 fn count_jumps_of(cluster: &Cluster, index: usize) -> usize {
     let epochs = cluster.get_database(index).get_epochs();
-    (epochs.iter()).filter(|epoch| epoch.first_lsn >= epoch.previous_lsn + JUMP_LENGTH).count()
+    (epochs.iter())
+        .filter(|epoch| epoch.first_lsn >= epoch.previous_lsn + JUMP_LENGTH)
+        .count()
 }
 
 /// Commits a row that an earlier copy lacks, and returns the last LSN.
@@ -33,8 +35,8 @@ fn commit_later_row(cluster: &mut Cluster) -> Lsn {
 fn cluster_that_is_restored_from_copies_jumps_once_although_the_flag_stays() {
     for (follower_count, sync_follower_count) in [(0, 0), (2, 0), (1, 1), (2, 1), (4, 2)] {
         let mut cluster = create_cluster(follower_count, sync_follower_count);
-// The earlier disk lacks a commit that the primary has acknowledged alone.
-cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
+        // The earlier disk lacks a commit that the primary has acknowledged alone.
+        cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
         let copies: Vec<_> = (cluster.machines.iter())
             .map(|machine| machine.disk.copy_disk())
             .collect();
@@ -120,8 +122,8 @@ fn trusted_copy_that_has_reached_no_voter_outranks_none_in_a_later_election() {
     cluster.machines[PRIMARY].options.trust_copied_directory = false;
     (0..=2).for_each(|index| cluster.restart_node(index, None));
     cluster.assert_node_waits(1, "copy has no vote");
-cluster.declare_lost(1, PRIMARY);
-let primary = cluster.wait_for_primary();
+    cluster.declare_lost(1, PRIMARY);
+    let primary = cluster.wait_for_primary();
     let database = cluster.get_database(primary);
     database.check_lsn_is_in_history(lsn).unwrap();
     assert!(database.get_applied_lsn() > lsn);

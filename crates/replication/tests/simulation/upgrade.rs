@@ -109,11 +109,11 @@ fn verify_primary(cluster: &mut Cluster) {
 fn power_loss_at_every_step_of_upgrade_loses_nothing() {
     let fixture = load_fixture();
     for step_index in 0.. {
-    let mut cluster = Cluster::new();
-    let options = &mut cluster.machines[PRIMARY].options;
-    options.trust_copied_directory = true;
-    options.database.log_retention_bytes = 1 << 30;
-let disk = fixture.clone_disk();
+        let mut cluster = Cluster::new();
+        let options = &mut cluster.machines[PRIMARY].options;
+        options.trust_copied_directory = true;
+        options.database.log_retention_bytes = 1 << 30;
+        let disk = fixture.clone_disk();
         disk.fail_from_step(step_index);
         cluster.crash_node(PRIMARY);
         cluster.machines[PRIMARY].disk = disk.clone();

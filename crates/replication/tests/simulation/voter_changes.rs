@@ -34,13 +34,9 @@ fn offer_vote(cluster: &mut Cluster, index: usize) {
     cluster.run_for(SETTLING_TIME);
 }
 
-
 fn count_voters(cluster: &Cluster) -> usize {
     cluster.get_membership(PRIMARY).current.voters.len()
 }
-
-
-
 
 /// Two voters at once would make a majority that does not intersect that of the earlier voters.
 #[test]
@@ -116,12 +112,6 @@ fn successor_commits_only_once_half_of_the_voters_hold_a_rise_of_k() {
     cluster.wait_for_state(1, State::Serving);
 }
 
-
-
-
-
-
-
 /// Returns a cluster with one voting follower, and the index of a follower that declines the vote.
 fn create_cluster_with_spare() -> (Cluster, usize) {
     let mut cluster = create_cluster(1, 0);
@@ -132,11 +122,6 @@ fn create_cluster_with_spare() -> (Cluster, usize) {
     cluster.run_for(SETTLING_TIME);
     (cluster, spare)
 }
-
-
-
-
-
 
 /// The lost voter may have voted for the absent one.
 #[test]
@@ -202,8 +187,6 @@ fn replacement_of_a_voter_makes_no_majority_without_the_earlier_ones() {
         assert!(voters.iter().map(|voter| voter.peer.node_id).eq(node_ids));
     }
 }
-
-
 
 /// Promotes the first spare, or a new node, with the vote of `ABSENT_VOTER`, which the primary then
 /// declares lost. Only `connected_spares` still reach the primary.
