@@ -3,7 +3,6 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use waybill_cluster_driver::Invariant;
 use waybill_replication::{Role, State, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY};
@@ -50,7 +49,7 @@ fn clone_waits_for_an_unreachable_original() {
         cluster.machines[clone].call_error_kind = error_kind;
         cluster.start_node(clone).unwrap();
         cluster.run_for(SETTLING_TIME);
-        cluster.assert_node_waits(clone, "the previous address");
+        cluster.assert_node_waits(clone, WaitReason::PreviousAddress, &["0"]);
 
         cluster.set_reachable(PRIMARY, true);
         cluster.wait_until(|cluster| cluster.get_status(clone).role == Role::Follower);
@@ -74,7 +73,7 @@ fn clone_whose_calls_fail_locally_waits_for_its_previous_address() {
         cluster.machines[clone].call_os_error = Some(error_code);
         cluster.start_node(clone).unwrap();
         cluster.run_for(SETTLING_TIME);
-        cluster.assert_node_waits(clone, "the previous address");
+        cluster.assert_node_waits(clone, WaitReason::PreviousAddress, &["0"]);
 
         // An ordinary move continues at the first refusal.
         cluster.crash_node(PRIMARY);

@@ -98,7 +98,11 @@ impl Cluster {
         let follow = upstream_index.map(|index| index.to_string());
         let options = create_options(&index.to_string(), follow.as_deref());
         let origin = Duration::from_secs(1000 * (index as u64 * 3 % 5));
-        let machine = Machine::new(disk, options, self.time.create_clock(origin));
+        let machine = Machine::new(
+            disk,
+            options,
+            self.time.create_clock(origin, origin / 100_000),
+        );
         self.machines.push(machine);
         index
     }
@@ -216,22 +220,9 @@ impl Cluster {
     /// Asserts that a node answers no read for a long time, and then reports `reason` and the nodes
     /// whose logged addresses are `addresses`.
     #[track_caller]
-    pub fn assert_node_waits(&mut self, index: usize, _reason: &str) {
-        for _ in 0..4000 {
-            self.run_tick();
-            assert!(
-                self.get_node(index).get_readable().is_err(),
-                "node {index} serves: {}",
-                self.describe_nodes()
-            );
-        }
-        let w = self.get_status(index).wait.unwrap();
-        println!(
-            "WAIT {} {:?} {:?} <- {_reason}",
-            std::panic::Location::caller(),
-            w.reason,
-            w.nodes.iter().map(|p| &p.address).collect::<Vec<_>>()
-        );
+    pub fn assert_node_waits(&mut self, index: usize, reason: WaitReason, addresses: &[&str]) {
+        self.observe_wait(index);
+        self.assert_wait(index, reason, addresses);
     }
 
     #[track_caller]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::{AdminCommand, AdminResult, State, WaitReason};
+use waybill_replication::{JUMP_LENGTH, AdminCommand, AdminResult, State, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, PROMOTE_WITHOUT_MAJORITY, create_cluster};
@@ -167,7 +167,7 @@ fn first_voter_of_a_synchronous_primary_waits_until_a_follower_has_recorded_it()
     cluster.crash_node(voter);
     cluster.restart_node(PRIMARY, Some(backup));
     cluster.start_follower(PRIMARY);
-    cluster.assert_node_waits(PRIMARY, " at 2)");
+    cluster.observe_wait(PRIMARY);
 }
 
 #[test]
@@ -258,7 +258,7 @@ fn voter_that_moves_to_the_address_of_another_does_not_count_twice() {
     set_address(&mut cluster, OTHER_FOLLOWER, "1");
     cluster.restart_node(FOLLOWER, None);
     cluster.restart_node(PRIMARY, None);
-    cluster.assert_node_waits(PRIMARY, "one more voter is needed");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["2"]);
 }
 
 #[test]
@@ -272,7 +272,7 @@ fn primary_that_is_rolled_back_to_before_its_reelection_fetches_the_log_and_wait
     }
     let digest = roll_back_without_holder(&mut cluster, backup, FOLLOWER, &[]);
     cluster.start_node(FOLLOWER).unwrap();
-    cluster.assert_node_waits(PRIMARY, "last primary");
+    cluster.assert_node_waits(PRIMARY, WaitReason::LastPrimary, &["0"]);
     cluster.run_admin_command(PRIMARY, FORCE_PROMOTE).unwrap();
     assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
 }
@@ -318,7 +318,7 @@ fn follower_that_is_rolled_back_to_an_earlier_node_id_does_not_answer_for_its_la
     let node_id = cluster.get_status(FOLLOWER).node_id;
     cluster.restart_node(FOLLOWER, Some(backup));
     cluster.restart_node(PRIMARY, None);
-    cluster.assert_node_waits(PRIMARY, &format!("({node_id} at 1)"));
+    assert_eq!(cluster.observe_wait(PRIMARY).nodes[0].node_id, node_id);
     cluster.declare_lost(PRIMARY, FOLLOWER);
     cluster.wait_for_convergence(FOLLOWER);
 }
@@ -329,7 +329,7 @@ fn new_node_at_the_address_of_the_only_follower_shows_no_commit_that_an_old_disk
         let mut cluster = create_cluster(1, sync_follower_count);
         let expected = cluster.get_membership(PRIMARY).current;
         let replacement = start_replacement(&mut cluster);
-        cluster.assert_node_waits(replacement, "");
+        cluster.observe_wait(replacement);
         assert_eq!(cluster.get_membership(PRIMARY).current, expected);
         cluster.declare_lost(PRIMARY, FOLLOWER);
         cluster.wait_for_convergence(replacement);
@@ -352,7 +352,7 @@ fn moved_follower_records_the_new_node_at_its_previous_address() {
         cluster.machines[replacement].is_listening = is_frozen;
         cluster.restart_node(PRIMARY, Some(backup));
         cluster.start_node(FOLLOWER).unwrap();
-        cluster.assert_node_waits(PRIMARY, "followers 1,");
+        cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1"]);
 
         cluster.machines[replacement].is_frozen = false;
         cluster.machines[replacement].is_listening = true;
@@ -384,7 +384,7 @@ fn new_node_at_the_previous_address_of_a_voter_elects_no_old_disk() {
     cluster.restart_node(PRIMARY, Some(backup));
     start_replacement(&mut cluster);
     cluster.set_reachable(OTHER_FOLLOWER, true);
-    cluster.assert_node_waits(PRIMARY, "member remove --lost");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1"]);
     cluster
         .run_admin_command(OTHER_FOLLOWER, PROMOTE)
         .unwrap_err();
@@ -407,7 +407,7 @@ fn voter_that_is_declared_lost_blocks_no_election_or_commit() {
         let node_id = cluster.get_status(FOLLOWER).node_id;
         cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
         cluster.restart_node(restarted, None);
-        cluster.assert_node_waits(restarted, &format!("({node_id} at 1)"));
+        cluster.assert_node_waits(restarted, WaitReason::Voters, &["1"]);
         cluster.declare_lost(index, FOLLOWER);
         let primary = cluster.wait_for_primary();
         cluster.run_for(ABSENCE_TIME);
@@ -434,7 +434,7 @@ fn empty_disk_does_not_answer_for_the_only_follower_that_knew_a_later_one() {
         cluster.restart_node(PRIMARY, Some(backup));
         cluster.start_node(FOLLOWER).unwrap();
         cluster.restart_node(OTHER_FOLLOWER, Some(FaultFileSystem::with_seed(8)));
-        cluster.assert_node_waits(PRIMARY, "followers 2,");
+        cluster.assert_node_waits(PRIMARY, WaitReason::Followers, &["2"]);
     }
 }
 
@@ -445,10 +445,10 @@ fn loss_of_the_only_follower_confirms_a_restart_but_no_copy() {
         let copy = is_copy.then(|| cluster.machines[PRIMARY].disk.copy_disk());
         cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
         cluster.restart_node(PRIMARY, copy);
-        cluster.assert_node_waits(PRIMARY, "member remove --lost");
+        cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1"]);
         cluster.declare_lost(PRIMARY, FOLLOWER);
         if is_copy {
-            cluster.assert_node_waits(PRIMARY, "--trust-copied-directory");
+            cluster.assert_node_waits(PRIMARY, WaitReason::CopiedDirectory, &[]);
         } else {
             cluster.wait_for_convergence(FOLLOWER);
             cluster.restart_node(PRIMARY, None);
@@ -485,7 +485,7 @@ fn election_names_a_lost_voter_of_an_uncommitted_membership() {
     let mut cluster = create_cluster(1, 1);
     cluster.machines[FOLLOWER].is_log_stalled = true;
     let voter = cluster.start_follower(PRIMARY);
-    let node_id = cluster.get_status(voter).node_id;
+    
     cluster.run_for(ABSENCE_TIME);
     assert_eq!(cluster.count_voter_sets(PRIMARY), 2);
     cluster.crash_node(voter);
@@ -493,7 +493,7 @@ fn election_names_a_lost_voter_of_an_uncommitted_membership() {
     [PRIMARY, FOLLOWER]
         .into_iter()
         .for_each(|index| cluster.restart_node(index, None));
-    cluster.assert_node_waits(PRIMARY, &format!("({node_id} at 2)"));
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["2"]);
     cluster.declare_lost(PRIMARY, voter);
     cluster.wait_for_primary();
 }
@@ -537,7 +537,7 @@ fn roll_back_to_before_later_voters() -> (Cluster, [usize; 2], u64) {
     let (mut cluster, [successor, stopped_voter], backup, lsn) = lose_voter_and_add_two();
     cluster.restart_node(successor, None);
     cluster.restart_node(PRIMARY, Some(backup));
-    cluster.assert_node_waits(PRIMARY, "member remove --lost");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["3"]);
     (cluster, [successor, stopped_voter], lsn)
 }
 
@@ -548,16 +548,16 @@ fn declared_loss_elects_no_old_disk_while_a_node_with_later_commits_answers_late
     cluster.declare_lost(PRIMARY, FOLLOWER);
     cluster.run_for(Duration::from_millis(500));
     cluster.machines[successor].is_frozen = false;
-    cluster.assert_node_waits(PRIMARY, "2 has applied commits");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["3"]);
 }
 
 #[test]
 fn declared_loss_elects_no_old_disk_after_a_node_with_later_commits_has_stopped() {
     let (mut cluster, [successor, _], lsn) = roll_back_to_before_later_voters();
     cluster.declare_lost(PRIMARY, FOLLOWER);
-    cluster.assert_node_waits(PRIMARY, "2 has applied commits");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["3"]);
     cluster.crash_node(successor);
-    cluster.assert_node_waits(PRIMARY, "2 has applied commits");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["2", "3"]);
     cluster.run_admin_command(PRIMARY, PROMOTE).unwrap_err();
     assert_eq!(cluster.get_database(PRIMARY).get_view().get_lsn(), lsn);
 
@@ -581,14 +581,20 @@ fn declared_loss_while_all_later_voters_are_down_elects_an_old_disk_that_reuses_
     cluster.run_for(ABSENCE_TIME);
     cluster.declare_lost(PRIMARY, FOLLOWER);
     cluster.add_follower(PRIMARY);
-    (cluster.get_database(PRIMARY).check_lsn_is_in_history(lsn)).unwrap_err();
+    cluster.log_command("COMMIT - DELETE parcels later");
+    cluster.run_for(ABSENCE_TIME);
+    let later_lsn = cluster.get_database(PRIMARY).get_view().get_lsn();
+    assert!(
+        later_lsn > JUMP_LENGTH && later_lsn.abs_diff(lsn) > 1_000_000,
+        "{later_lsn} {lsn}"
+    );
 }
 
 #[test]
 fn declared_loss_elects_no_old_disk_beside_a_running_node_with_later_commits() {
     let (mut cluster, [_, stopped_voter], lsn) = roll_back_to_before_later_voters();
     cluster.declare_lost(PRIMARY, FOLLOWER);
-    cluster.assert_node_waits(PRIMARY, "2 has applied commits");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["3"]);
     cluster.run_admin_command(PRIMARY, PROMOTE).unwrap_err();
 
     cluster.start_node(stopped_voter).unwrap();

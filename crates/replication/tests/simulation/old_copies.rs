@@ -39,7 +39,7 @@ fn assert_copy_steps_down_and_rejoins(cluster: &mut Cluster, voters: [usize; 2])
     assert_eq!(role, Role::Follower, "the copy has been elected");
 
     // The restarted voter may be on an old disk, and the original of the copy may still exist.
-    cluster.assert_node_waits(voters[1], "member remove --lost");
+    cluster.assert_node_waits(voters[1], WaitReason::Voters, &["0"]);
     cluster.declare_lost(voters[0], PRIMARY);
     wait_for_rejoin(cluster, PRIMARY);
 }
@@ -77,7 +77,7 @@ fn waiting_copy_that_knows_no_voter_rejoins_once_a_follower_answers() {
     for index in voters {
         cluster.machines[index].is_listening = false;
     }
-    cluster.assert_node_waits(PRIMARY, "halted");
+    cluster.assert_node_waits(PRIMARY, WaitReason::CopiedDirectory, &[]);
     for index in voters {
         cluster.machines[index].is_listening = true;
     }

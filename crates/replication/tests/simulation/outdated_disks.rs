@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use waybill_cluster_driver::Invariant;
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::{AdminCommand, Role, State, WaitReason};
+use waybill_replication::{AdminCommand, State, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY, create_primary_disk};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster, has_same_data};
@@ -33,7 +33,7 @@ fn restart_waits_until_followers_report_or_directory_is_trusted() {
 
     cluster.crash_node(FOLLOWER);
     cluster.restart_node(PRIMARY, None);
-    cluster.assert_node_waits(PRIMARY, "followers 1,");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1"]);
     cluster.restart_trusted_node(PRIMARY);
     cluster.wait_for_state(PRIMARY, State::Serving);
 }
@@ -59,7 +59,7 @@ fn rolled_back_primary_fetches_its_commits_from_a_follower_that_its_disk_does_no
     cluster.crash_node(later_follower);
     cluster.restart_node(PRIMARY, Some(backup));
     cluster.start_node(FOLLOWER).unwrap();
-    cluster.assert_node_waits(PRIMARY, "followers 2,");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["2"]);
 
     cluster.start_node(later_follower).unwrap();
     assert_eq!(cluster.wait_for_primary(), PRIMARY);
@@ -81,7 +81,7 @@ fn new_follower_gets_no_frame_until_an_earlier_follower_has_recorded_it() {
     cluster.wait_for_convergence(later_follower);
     cluster.crash_node(later_follower);
     cluster.restart_node(PRIMARY, Some(backup));
-    cluster.assert_node_waits(PRIMARY, "followers 2,");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["2"]);
 }
 
 #[test]
@@ -93,7 +93,7 @@ fn emptied_relay_waits_until_its_emptied_leaf_is_declared_lost() {
     cluster.run_for(Duration::from_secs(2));
     cluster.restart_node(leaf, Some(FaultFileSystem::with_seed(7)));
     cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(8)));
-    cluster.assert_node_waits(FOLLOWER, "waiting for an upstream");
+    cluster.assert_node_waits(FOLLOWER, WaitReason::Followers, &["1", "2"]);
     cluster.declare_lost(PRIMARY, leaf);
     cluster.declare_lost(PRIMARY, FOLLOWER);
     cluster.wait_for_convergence(FOLLOWER);
@@ -131,7 +131,7 @@ fn rolled_back_voter_elects_no_primary_that_lacks_a_commit() {
     cluster.crash_node(PRIMARY);
     cluster.restart_node(FOLLOWER, Some(backup));
     cluster.set_reachable(2, true);
-    cluster.assert_node_waits(FOLLOWER, "(restarted: 1)");
+    cluster.assert_node_waits(FOLLOWER, WaitReason::Voters, &["0"]);
     assert_eq!(cluster.get_status(2).term, 1);
 
     cluster.start_node(PRIMARY).unwrap();
@@ -240,7 +240,7 @@ fn old_copy_of_primary_refuses_before_first_commit_and_follower_resumes_with_rig
     let current_disk = cluster.machines[PRIMARY].disk.clone_disk();
     let digest = get_digest(&cluster.get_database(FOLLOWER));
     cluster.restart_node(PRIMARY, Some(backup));
-    cluster.assert_node_waits(PRIMARY, "halted");
+    cluster.assert_node_waits(PRIMARY, WaitReason::CopiedDirectory, &["1"]);
     assert_eq!(
         get_digest(&cluster.get_node(FOLLOWER).get_readable().unwrap()),
         digest
@@ -261,7 +261,7 @@ fn asynchronous_copy_of_a_primary_that_became_synchronous_joins_the_election() {
     cluster.run_for(Duration::from_secs(1));
     cluster.restart_node(PRIMARY, Some(copy));
     (1..=2).for_each(|index| cluster.restart_node(index, None));
-    cluster.assert_node_waits(FOLLOWER, "member remove --lost");
+    cluster.assert_node_waits(FOLLOWER, WaitReason::Voters, &["0"]);
     cluster.declare_lost(FOLLOWER, PRIMARY);
     assert_ne!(cluster.wait_for_primary(), PRIMARY);
 }
@@ -276,7 +276,7 @@ fn primary_that_is_rolled_back_to_before_its_first_seed_joins_the_election() {
     cluster.run_for(Duration::from_secs(1));
     cluster.restart_node(successor, Some(backup));
     cluster.restart_node(FOLLOWER, None);
-    cluster.assert_node_waits(FOLLOWER, "member remove --lost");
+    cluster.assert_node_waits(FOLLOWER, WaitReason::Voters, &["2"]);
     cluster.declare_lost(FOLLOWER, successor);
     cluster.wait_for_primary();
 }
@@ -304,7 +304,7 @@ fn late_follower_detects_fork_whether_or_not_log_is_retained() {
         let digest = get_digest(&cluster.get_database(FOLLOWER));
         cluster.crash_node(FOLLOWER);
         cluster.restart_node(PRIMARY, Some(backup));
-        cluster.assert_node_waits(PRIMARY, "remove --lost");
+        cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1"]);
         // The declaration is wrong: the follower returns.
         cluster.declare_lost(PRIMARY, FOLLOWER);
         cluster.wait_for_state(PRIMARY, State::Serving);
@@ -331,15 +331,15 @@ fn outdated_copy_of_a_primary_serves_only_after_an_override() {
     let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::copy_disk);
     let lost_lsn = cluster.get_database(PRIMARY).get_applied_lsn();
     cluster.restart_node(PRIMARY, Some(backup));
-    cluster.assert_node_waits(PRIMARY, "halted");
+    cluster.assert_node_waits(PRIMARY, WaitReason::CopiedDirectory, &["1"]);
     cluster.crash_node(FOLLOWER);
     cluster.restart_node(PRIMARY, None);
-    cluster.assert_node_waits(PRIMARY, "waiting");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1"]);
 
     cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
-    cluster.assert_node_waits(PRIMARY, "member remove --lost");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1"]);
     cluster.declare_lost(PRIMARY, FOLLOWER);
-    cluster.assert_node_waits(PRIMARY, "copied");
+    cluster.assert_node_waits(PRIMARY, WaitReason::CopiedDirectory, &[]);
     cluster.restart_trusted_node(PRIMARY);
     cluster.wait_for_state(PRIMARY, State::Serving);
     (cluster
@@ -441,7 +441,7 @@ fn successor_that_is_rolled_back_to_before_its_promotion_confirms_no_deposed_pri
     let digest = get_digest(&cluster.get_database(follower));
 
     cluster.restart_node(successor, Some(backup));
-    cluster.assert_node_waits(successor, "last primary");
+    cluster.assert_node_waits(successor, WaitReason::LastPrimary, &["1"]);
     cluster.run_admin_command(successor, FORCE_PROMOTE).unwrap();
     assert_eq!(get_digest(&cluster.get_database(successor)), digest);
     cluster.start_node(PRIMARY).unwrap();
@@ -495,7 +495,7 @@ fn primary_that_is_rolled_back_to_before_a_switchover_waits_for_a_forced_promoti
     cluster.restart_node(successor, Some(backup));
     cluster.run_for(Duration::from_secs(1));
     cluster.machines[PRIMARY].is_supervisor_stalled = false;
-    cluster.assert_node_waits(successor, "last primary");
+    cluster.assert_node_waits(successor, WaitReason::LastPrimary, &["1"]);
     cluster.run_admin_command(successor, FORCE_PROMOTE).unwrap();
     cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, successor));
 }

@@ -156,7 +156,7 @@ fn first_synchronous_commit_also_waits_after_a_trusted_restart() {
     let command = AdminCommand::SetSyncFollowerCount(1);
     cluster.run_admin_command(PRIMARY, command).unwrap_err();
     cluster.restart_trusted_node(PRIMARY);
-    cluster.assert_node_waits(PRIMARY, "commits wait for more voters");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["2", "3", "4"]);
     (2..4).for_each(|index| cluster.set_reachable(index, true));
     cluster.wait_for_primary();
 }
@@ -234,9 +234,9 @@ fn follower_that_missed_a_switchover_waits_for_the_stopped_successor() {
     cluster.machines[PRIMARY].options.follow = Some(address.clone());
     cluster.restart_node(PRIMARY, Some(FaultFileSystem::with_seed(7)));
     cluster.start_node(follower).unwrap();
-    cluster.assert_node_waits(follower, "start first");
+    cluster.assert_node_waits(follower, WaitReason::LastPrimary, &["0"]);
     cluster.start_node(successor).unwrap();
-    cluster.assert_node_waits(successor, "member remove --lost");
+    cluster.assert_node_waits(successor, WaitReason::Voters, &["0"]);
     cluster.declare_lost(successor, PRIMARY);
     cluster.wait_until(|cluster| cluster.get_database(follower).get_applied_lsn() >= lsn);
 }
@@ -248,7 +248,7 @@ fn interrupted_switchover_names_the_lost_voter_that_it_waits_for() {
     interrupt_switchover(&mut cluster);
     cluster.restart_node(2, Some(FaultFileSystem::with_seed(7)));
     cluster.start_node(1).unwrap();
-    cluster.assert_node_waits(1, "2");
+    cluster.assert_node_waits(1, WaitReason::Voters, &["2"]);
     for index in 0..2 {
         cluster.declare_lost(index, 2);
     }
@@ -473,7 +473,7 @@ fn primary_on_a_disk_from_before_a_change_of_voters_waits_for_the_earlier_ones()
     cluster.add_follower(PRIMARY);
     cluster.run_for(SETTLING_TIME);
     cluster.restart_node(PRIMARY, Some(backup));
-    cluster.assert_node_waits(PRIMARY, "no lease");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["2", "3"]);
     (2..4).for_each(|index| cluster.set_reachable(index, true));
     cluster.wait_until(|cluster| cluster.is_fresh(PRIMARY));
 }
@@ -664,7 +664,7 @@ fn forced_promotion_of_an_old_disk_fetches_the_later_commits_of_a_running_node()
     cluster.restart_node(PRIMARY, Some(backup));
     cluster.run_for(SETTLING_TIME);
     cluster.declare_lost(PRIMARY, 1);
-    cluster.assert_node_waits(PRIMARY, "2 has applied commits");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["3"]);
     let change = cluster.run_admin_command(PRIMARY, FORCE_PROMOTE).unwrap();
     assert!(change.may_lose_commits);
     assert_eq!(cluster.get_database(PRIMARY).get_view().get_lsn(), lsn);

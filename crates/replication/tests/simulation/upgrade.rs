@@ -6,7 +6,7 @@ use std::process::Command;
 
 use waybill_engine::Outcome;
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::State;
+use waybill_replication::{State, WaitReason};
 use waybill_vfs::{FileSystem, replace_file};
 use waybill_wal::Lsn;
 
@@ -139,7 +139,7 @@ fn first_start_waits_for_the_voters_but_not_for_a_follower_that_was_removed() {
     cluster.get_database(PRIMARY).append_membership(&membership);
     run_stages(&cluster.get_database(PRIMARY));
     cluster.restart_node(PRIMARY, None);
-    cluster.assert_node_waits(PRIMARY, "followers 1, which");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1"]);
     cluster.start_node(1).unwrap();
     cluster.wait_for_state(PRIMARY, State::Serving);
 }
