@@ -131,6 +131,7 @@ impl CopyStream {
         channel.output.push_message(&Message::Hello(Hello {
             process_id: ProcessId(0),
             zone: None,
+            state: None,
             follower: Peer {
                 node_id: NodeId(0),
                 address: "copy".to_owned(),

@@ -92,6 +92,7 @@ impl Supervisor {
                 Event::Command(command, reply) => self.handle_command(now, command, reply),
                 Event::Request(action, reply) => self.handle_request(now, action, reply),
                 Event::Term(peer, term) => self.handle_primary(now, &peer, term),
+                Event::Hello(state) => self.handle_hello(now, *state),
                 Event::PrimaryExit { term } => self.handle_primary_exit(now, term),
             }
         }
@@ -271,6 +272,15 @@ impl Supervisor {
         }
     }
 
+    /// Takes the position of a member, which this restarted primary may be unable to call.
+    fn handle_hello(&mut self, now: Duration, state: MemberState) {
+        let Context { node, outage, .. } = &mut self.context;
+        if node.get_shared().is_resuming() && node.get_members().contains(state.peer.node_id) {
+            node.store_later_members(now, &state);
+            outage.hello_states.insert(state.peer.node_id, state);
+        }
+    }
+
     /// Handles a request from the primary of `term`. A follower on an old disk may know neither
     /// that node nor any current address, even if it has entered that term.
     fn handle_primary(&mut self, now: Duration, primary: &Peer, term: u64) {
@@ -311,6 +321,15 @@ impl Supervisor {
             (Action::PauseWrites, _) => return,
             (Action::Enroll(node_id), RoleState::Lead(leader)) => {
                 leader.enroll_candidate(now, node_id)
+            }
+            (Action::StoreMembers(members), RoleState::Follow(_)) => {
+                let node = &self.context.node;
+                if members.contains(node.get_record().node_id)
+                    && members.rank > node.get_members().rank
+                    && let Err(error) = node.store_members(members)
+                {
+                    tracing::warn!(%error, "cannot store the members");
+                }
             }
             (Action::Vote(ballot), _) if ballot.term > term => self.handle_ballot(now, &ballot),
             (Action::ReplacePrimary { term: ended_term }, RoleState::Follow(_))

@@ -70,6 +70,8 @@ pub(crate) enum Event {
     Request(Action, oneshot::Sender<MemberState>),
     /// This peer has seen this term.
     Term(Peer, u64),
+    /// A follower in this state has tried to connect while this node waits for its election.
+    Hello(Box<MemberState>),
     /// The process of this term's primary has probably ended.
     PrimaryExit {
         term: u64,
@@ -87,6 +89,7 @@ impl NodeState {
     pub(crate) fn post_event(&self, event: Event) {
         let mut events = self.events.lock();
         events.retain(|queued| match (queued, &event) {
+            (Event::Hello(queued), Event::Hello(state)) => queued.peer != state.peer,
             // A voter that stored each ballot on a slow disk would never reach the current one.
             (Event::Request(Action::Vote(queued), _), Event::Request(Action::Vote(ballot), _)) => {
                 queued.term >= ballot.term

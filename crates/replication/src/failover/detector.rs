@@ -374,7 +374,13 @@ impl FailureDetector {
         node.get_shared()
             .record_primary_outage(now, 2 * support.count_voters() > set.voters.len());
         let mandate = support.choose_mandate(now, overrides).and_then(|mandate| {
-            choose_epoch_lsn(context, &support, mandate, support.get_highest_term() + 1)?;
+            choose_epoch_lsn(
+                context,
+                &support,
+                mandate,
+                support.get_highest_term() + 1,
+                false,
+            )?;
             Ok(mandate)
         });
         // A node that has only withheld its pre-vote is not missing.

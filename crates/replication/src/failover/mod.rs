@@ -75,6 +75,8 @@ pub(crate) struct Outage {
     pub relayed_ids: Vec<NodeId>,
     /// The last answer of each node. Any one survey can lack the node that shows a disk to be old.
     pub last_answers: BTreeMap<NodeId, MemberState>,
+    /// The state in the last `Hello` of each member, while this node waits for its election.
+    pub hello_states: BTreeMap<NodeId, MemberState>,
     /// The processes that answer surveys, but have sent no frames or no vote.
     pub stalled_ids: BTreeSet<ProcessId>,
     /// The ballots that this node has handled.

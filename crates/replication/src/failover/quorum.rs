@@ -76,9 +76,9 @@ pub(crate) fn needs_last_primary(membership: &Membership) -> bool {
 }
 
 /// Returns whether the primary sends frames only to the members that `membership` names, because a
-/// follower may be the only other node to hold a commit.
+/// follower may be the only other node to hold a commit, or to know of the second voter.
 pub(crate) fn names_followers(membership: &Membership) -> bool {
-    (membership.list_voter_sets()).any(|set| !set.is_synchronous())
+    (membership.list_voter_sets()).any(|set| !set.is_synchronous() || set.voters.len() == 1)
 }
 
 /// Returns whether the voters besides `participants` are at most half of each synchronous set. They

@@ -12,7 +12,7 @@ use super::quorum::{
 };
 use super::{Context, PromoteOptions};
 use crate::log_view::get_accepted_loss_term;
-use crate::protocol::{LogRank, MemberState};
+use crate::protocol::{LogRank, MemberState, find_epoch_end};
 use crate::wait::{format_loss_advice, join_addresses};
 use crate::{NodeId, NodeState, Peer, Role, WaitReason, WaitStatus};
 
@@ -374,13 +374,30 @@ impl<'a> Support<'a> {
         peers
     }
 
-    /// Checks that each of `peers` is a supporter or lost.
+    /// Returns whether `peer` cannot be called, as behind a firewall, but has connected with a log that
+    /// is a prefix of the candidate's. Its earlier stream had ended by then.
+    fn has_reported_prefix(&self, peer: &Peer) -> bool {
+        let Some(state) = self.context.outage.hello_states.get(&peer.node_id) else {
+            return false;
+        };
+        let end_lsn = find_epoch_end(&self.database.get_epochs(), state.epoch_id);
+        let is_prefix =
+            (state.log).is_some_and(|log| Some(log.lsn) <= end_lsn.min(Some(self.log.lsn)));
+        (state.is_empty || is_prefix)
+            && !(state.is_copy || state.has_live_primary)
+            && state.primary_term <= self.own.led_term
+            && !self.context.survey.has_answered(&state.peer)
+    }
+
+    /// Checks that each of `peers` is a supporter, lost, or has reported its position.
     fn check_followers(&self, mut peers: Vec<Peer>) -> Result<(), WaitStatus> {
         let participants = self.list_participants();
         peers.sort_by_key(|peer| peer.node_id);
         peers.dedup_by_key(|peer| peer.node_id);
         peers.retain(|peer| {
-            !includes_node(&participants, peer.node_id) && !self.is_lost(peer.node_id)
+            !(includes_node(&participants, peer.node_id)
+                || self.is_lost(peer.node_id)
+                || self.has_reported_prefix(peer))
         });
         if peers.is_empty() {
             return Ok(());
@@ -436,8 +453,9 @@ impl<'a> Support<'a> {
             .filter(|state| state.log > self.own.log);
         let peers: Vec<Peer> = ahead.map(|state| state.peer.clone()).collect();
         let participants = self.list_participants();
-        let is_confirmed = (self.list_required_peers().iter())
-            .any(|peer| includes_node(&participants, peer.node_id));
+        let is_confirmed = (self.list_required_peers().iter()).any(|peer| {
+            includes_node(&participants, peer.node_id) || self.has_reported_prefix(peer)
+        });
         let message = match (peers.is_empty(), is_confirmed && self.own.is_resuming) {
             (true, true) => return Ok(()),
             (true, false) => format!(

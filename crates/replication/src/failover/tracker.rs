@@ -120,8 +120,8 @@ impl QuorumTracker {
             });
             has_changed |= follower.report.offers_vote != report.offers_vote;
             (follower.report, follower.received_at) = (report, now);
-            if progress.is_announced(voter.peer.node_id) {
-                (progress.unannounced).retain(|_, lsn| Some(*lsn) > report.members_lsn);
+            if let Some(lsn) = report.members_lsn {
+                progress.record_stored_members(voter.peer.node_id, lsn);
             }
             let state = (progress.pending_lsn, progress.may_append);
             self.advance_quorum(now, progress);
@@ -134,6 +134,11 @@ impl QuorumTracker {
             }
         });
         effect.unwrap_or(ReportEffect::None)
+    }
+
+    /// Records that `node_id` has stored the members in the frame at `lsn` of this epoch.
+    pub fn record_stored_members(&self, node_id: NodeId, lsn: Lsn) {
+        self.with_progress(|progress| progress.record_stored_members(node_id, lsn));
     }
 
     /// Forgets the follower whose connection `sender_id` has ended.
@@ -366,6 +371,12 @@ impl Progress {
 
     fn is_announced(&self, node_id: NodeId) -> bool {
         self.list_announced().any(|peer| peer.node_id == node_id)
+    }
+
+    fn record_stored_members(&mut self, node_id: NodeId, lsn: Lsn) {
+        if !self.unannounced.is_empty() && self.is_announced(node_id) {
+            self.unannounced.retain(|_, named_lsn| *named_lsn > lsn);
+        }
     }
 
     fn may_receive(&self, node_id: NodeId) -> bool {

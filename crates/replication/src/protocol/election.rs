@@ -15,6 +15,8 @@ pub enum Action {
     Describe,
     /// A primary makes this follower a voter, because an operator is promoting it.
     Enroll(NodeId),
+    /// Store these members. It reaches a follower whose relay the primary has yet to accept.
+    StoreMembers(MemberList),
     /// A primary holds back new writes for a while, and finishes those in flight.
     PauseWrites,
     /// Enter the term of the ballot, and vote for its candidate if that is safe.

@@ -119,6 +119,8 @@ pub struct Hello {
     pub process_id: ProcessId,
     /// Its failure domain.
     pub zone: Option<String>,
+    /// Its state, for a restarted primary that cannot call it. `None` if it still has another stream.
+    pub state: Option<Box<MemberState>>,
     /// The follower's clock.
     pub sent_at: Timestamp,
     /// What the follower has stored, or `None` if it has no database.

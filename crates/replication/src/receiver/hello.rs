@@ -32,6 +32,7 @@ pub(crate) fn create_hello(
         follower: node.get_follower_peer(),
         process_id: node.process_id,
         zone: node.options.zone.clone(),
+        state: (purpose != Purpose::Probe).then(|| Box::new(node.describe_member(now))),
         sent_at: now.into(),
         history,
         purpose,

@@ -228,7 +228,14 @@ impl Sender {
 
     fn handle_message(&mut self, now: Duration, message: Message) -> Result<(), Failure> {
         match (&mut self.stage, message) {
-            (Stage::AwaitingHello, Message::Hello(hello)) => {
+            (Stage::AwaitingHello, Message::Hello(mut hello)) => {
+                if let Some(state) = hello
+                    .state
+                    .take()
+                    .filter(|_| self.node.get_shared().is_resuming())
+                {
+                    self.node.post_event(Event::Hello(state));
+                }
                 self.stage = Stage::Deciding {
                     hello: Box::new(hello),
                     received_at: now,
@@ -246,9 +253,13 @@ impl Sender {
                 let record = self.node.get_record();
                 // A follower is a member from before its first seed.
                 if record.get_database_id().is_none()
-                    && matches!(action, Action::Describe | Action::Vote(_))
+                    && matches!(
+                        action,
+                        Action::Describe | Action::Vote(_) | Action::StoreMembers(_)
+                    )
                 {
-                    self.start_answer(now, Action::Describe);
+                    let is_vote = matches!(action, Action::Vote(_));
+                    self.start_answer(now, if is_vote { Action::Describe } else { action });
                     return Ok(());
                 }
                 if record.get_database_id() != Some(database_id) {

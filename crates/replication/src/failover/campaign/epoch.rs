@@ -22,11 +22,13 @@ fn needs_jump(support: &Support<'_>, mandate: Mandate) -> bool {
 }
 
 /// Returns the LSN of the epoch frame of `term`, which no other history can have used.
+/// `repeats_promotion` means that an earlier forced promotion may have won without the supporters.
 pub(in crate::failover) fn choose_epoch_lsn(
     context: &Context,
     support: &Support<'_>,
     mandate: Mandate,
     term: u64,
+    repeats_promotion: bool,
 ) -> Result<Lsn, WaitStatus> {
     let last = support.get_own_state().log.unwrap_or_default();
     if !needs_jump(support, mandate) {
@@ -40,7 +42,7 @@ pub(in crate::failover) fn choose_epoch_lsn(
     // A history that the supporters do not know may have jumped from about the same LSN.
     let jump_count = match mandate {
         Mandate::Ordinary => 1,
-        _ if support.has_unfinished_generation() => 4,
+        _ if repeats_promotion => 4,
         Mandate::Lossy {
             lacks_majority: false,
         } => 1,
@@ -155,8 +157,14 @@ pub(super) fn start_epoch(
     plan: &Plan,
 ) -> Result<Stage, AttemptError> {
     let node = &context.node;
-    let lsn = choose_epoch_lsn(context, support, plan.mandate, plan.term)
-        .map_err(|wait| AttemptError::Final(wait.message))?;
+    let lsn = choose_epoch_lsn(
+        context,
+        support,
+        plan.mandate,
+        plan.term,
+        plan.repeats_promotion,
+    )
+    .map_err(|wait| AttemptError::Final(wait.message))?;
     let mut membership = create_membership(support, plan);
     membership.has_sync_opt_out |=
         node.options.sync_follower_count == Some(0) && !membership.is_synchronous();

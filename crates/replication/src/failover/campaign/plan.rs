@@ -19,6 +19,8 @@ pub(super) struct Plan {
     pub term: u64,
     pub mandate: Mandate,
     pub overrides: Overrides,
+    /// Whether a supporter has voted in a forced promotion since the last frame.
+    pub repeats_promotion: bool,
     /// The live primary, until it has paused its writes.
     pub primary: Option<Peer>,
     /// The other nodes whose votes are expected.
@@ -178,7 +180,8 @@ fn decide_attempt(
             (highest_term + GENERATION_DISTANCE).max(time_us.min(MAX_CLOCK_TERM))
         }
     };
-    choose_epoch_lsn(context, &support, mandate, term)
+    let repeats_promotion = support.has_unfinished_generation();
+    choose_epoch_lsn(context, &support, mandate, term, repeats_promotion)
         .map_err(|wait| AttemptError::Final(wait.message))?;
     let others =
         (support.get_supporters().iter()).filter(|state| state.process_id != own.process_id);
@@ -186,6 +189,7 @@ fn decide_attempt(
         term,
         mandate,
         overrides,
+        repeats_promotion,
         primary: primary.map(|state| state.peer.clone()),
         supporters: others.copied().cloned().collect(),
     };

@@ -15,12 +15,12 @@ use waybill_wal::Lsn;
 
 use super::campaign::Victory;
 use super::handover::{Handover, ResignationCause};
-use super::survey::StartedCall;
+use super::survey::{StartedCall, Survey};
 use super::tracker::FollowerProgress;
 use super::{AdminReply, Context, LoggedChange, QuorumTracker};
 use crate::node_state::Phase;
 use crate::protocol::{Action, MemberState};
-use crate::{NodeId, NodeState, Role};
+use crate::{NodeId, NodeState, Peer, Role};
 use commands::{PendingReply, QueuedCommand};
 
 /// The interval of polls while something is about to finish.
@@ -111,7 +111,7 @@ impl Leader {
         }
         if now >= self.next_survey_at {
             self.next_survey_at = now + timings.fallback_delay;
-            (context.survey).ask_nodes(now, Action::Describe, self.list_survey_addresses());
+            self.start_survey(now, &mut context.survey);
         }
         let is_serving = self.start_serving(context);
         self.finish_command(now, is_serving);
@@ -139,6 +139,9 @@ impl Leader {
     /// Takes the answer to `call`.
     pub fn handle_answer(&mut self, now: Duration, call: &StartedCall, state: &MemberState) {
         (self.handover.disk_probe).record_answer(now, call.started_at, state.peer.node_id);
+        if state.members.rank.term == self.tracker.term && !state.is_copy {
+            (self.tracker).record_stored_members(state.peer.node_id, state.members.rank.lsn);
+        }
         if state.term == self.tracker.term && state.role == Role::Primary {
             let reason = format!("it is also the primary of term {}", state.term);
             self.node.refuse_service(state.term, &state.peer, &reason);
@@ -162,6 +165,22 @@ impl Leader {
 
     fn get_membership(&self) -> Arc<LoggedMembership> {
         (self.database.get_membership()).expect("the epoch frame holds a membership")
+    }
+
+    /// Asks the absent nodes for their terms, and the earlier members to store the new ones.
+    fn start_survey(&self, now: Duration, survey: &mut Survey) {
+        let (members, mut addresses) = (self.node.get_members(), self.list_survey_addresses());
+        let is_announced = |peer: &&Peer| self.tracker.is_announced(peer.node_id);
+        let mut announced: Vec<Peer> = members.peers.iter().filter(is_announced).cloned().collect();
+        // The primary itself is the one member that is never announced.
+        let action = if announced.len() + 1 < members.peers.len() {
+            announced.retain(|peer| !self.is_live(peer.node_id));
+            addresses.extend(self.node.list_addresses(&announced));
+            Action::StoreMembers((*members).clone())
+        } else {
+            Action::Describe
+        };
+        survey.ask_nodes(now, action, addresses);
     }
 
     /// Returns the addresses of the members that are not streaming, and so may be in a later term.
