@@ -76,16 +76,16 @@ pub(crate) fn needs_last_primary(membership: &Membership) -> bool {
 }
 
 /// Returns whether the primary sends frames only to the members that `membership` names, because a
-/// follower may be the only other node to hold a commit.
+/// follower may be the only other node to hold a commit, or to know of the second voter.
 pub(crate) fn names_followers(membership: &Membership) -> bool {
-    (membership.list_voter_sets()).any(|set| !set.is_synchronous())
+    (membership.list_voter_sets()).any(|set| !set.is_synchronous() || set.voters.len() == 1)
 }
 
-/// Returns whether the voters besides `participants` are at most half of each set. They then form no
-/// quorum, and `participants` hold each synchronous commit.
+/// Returns whether the voters besides `participants` are at most half of each synchronous set. They
+/// then elect no primary, and `participants` hold each synchronous commit.
 pub(super) fn has_half_of_voters(membership: &Membership, participants: &[Participant]) -> bool {
     (membership.list_voter_sets())
-        .all(|set| 2 * count_voters(set, participants) >= set.voters.len())
+        .all(|set| !set.is_synchronous() || 2 * count_voters(set, participants) >= set.voters.len())
 }
 
 #[cfg(test)]

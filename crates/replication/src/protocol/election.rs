@@ -15,6 +15,8 @@ pub enum Action {
     Describe,
     /// A primary makes this follower a voter, because an operator is promoting it.
     Enroll(NodeId),
+    /// Store these members. It reaches a follower whose relay the primary has yet to accept.
+    StoreMembers(MemberList),
     /// A primary holds back new writes for a while, and finishes those in flight.
     PauseWrites,
     /// Enter the term of the ballot, and vote for its candidate if that is safe.
@@ -110,6 +112,8 @@ pub struct MemberState {
     pub term: u64,
     /// The last term that its directory has won.
     pub led_term: u64,
+    /// The last term whose asynchronous primary has sent it the members, directly or through a relay.
+    pub primary_term: u64,
     /// Whether this very process has won `led_term`, and so holds all that was acknowledged in it.
     pub has_led: bool,
     /// Whether its disk may lack commits that it has acknowledged in the term of `log`.

@@ -367,8 +367,10 @@ fn replaced_database_cannot_touch_files_of_new_one() {
 
 #[test]
 fn seed_from_a_replaced_database_ends_without_a_report_of_damage() {
-    let cluster = Cluster::new();
+    // An asynchronous primary would first have to log the name of the follower.
+    let mut cluster = create_cluster(1, 0);
     cluster.commit_rows("a", 10, 100);
+    cluster.set_sync_follower_count(1);
     cluster.take_checkpoint(PRIMARY);
     let machine = &cluster.machines[PRIMARY];
     let (node, now) = (machine.get_node().unwrap().clone(), machine.get_time());
@@ -534,7 +536,13 @@ fn old_disk_that_loses_its_seed_source_waits_for_each_known_follower() {
         }
         cluster.run_for(Duration::from_secs(15));
         cluster.declare_lost(PRIMARY, source);
-        cluster.assert_node_waits(PRIMARY, &format!("positions of followers {holder},"));
+        let wait = cluster.observe_wait(PRIMARY);
+        assert!(
+            wait.nodes
+                .iter()
+                .any(|peer| peer.address == holder.to_string()),
+            "{wait:?}"
+        );
 
         cluster.start_node(holder).unwrap();
         assert_eq!(cluster.wait_for_primary(), PRIMARY);

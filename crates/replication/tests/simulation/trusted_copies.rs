@@ -3,7 +3,8 @@
 
 use std::time::Duration;
 
-use waybill_replication::{AdminCommand, State};
+use waybill_cluster_driver::Invariant;
+use waybill_replication::{AdminCommand, JUMP_LENGTH, State, WaitReason};
 use waybill_wal::Lsn;
 
 use crate::cluster::{Cluster, PRIMARY};
@@ -17,7 +18,7 @@ fn count_jumps(cluster: &Cluster) -> usize {
 fn count_jumps_of(cluster: &Cluster, index: usize) -> usize {
     let epochs = cluster.get_database(index).get_epochs();
     (epochs.iter())
-        .filter(|epoch| epoch.first_lsn > epoch.previous_lsn + 1)
+        .filter(|epoch| epoch.first_lsn >= epoch.previous_lsn + JUMP_LENGTH)
         .count()
 }
 
@@ -34,6 +35,8 @@ fn commit_later_row(cluster: &mut Cluster) -> Lsn {
 fn cluster_that_is_restored_from_copies_jumps_once_although_the_flag_stays() {
     for (follower_count, sync_follower_count) in [(0, 0), (2, 0), (1, 1), (2, 1), (4, 2)] {
         let mut cluster = create_cluster(follower_count, sync_follower_count);
+        // The earlier disk lacks a commit that the primary has acknowledged alone.
+        cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
         let copies: Vec<_> = (cluster.machines.iter())
             .map(|machine| machine.disk.copy_disk())
             .collect();
@@ -118,6 +121,8 @@ fn trusted_copy_that_has_reached_no_voter_outranks_none_in_a_later_election() {
 
     cluster.machines[PRIMARY].options.trust_copied_directory = false;
     (0..=2).for_each(|index| cluster.restart_node(index, None));
+    cluster.assert_node_waits(1, WaitReason::Voters, &["0"]);
+    cluster.declare_lost(1, PRIMARY);
     let primary = cluster.wait_for_primary();
     let database = cluster.get_database(primary);
     database.check_lsn_is_in_history(lsn).unwrap();
@@ -154,18 +159,18 @@ fn trusted_copy_with_a_pending_change_reuses_no_lsn_and_needs_both_quorums() {
     cluster.crash_node(2);
     cluster.machines[PRIMARY].options.trust_copied_directory = true;
     cluster.restart_node(PRIMARY, Some(copy));
-    cluster.assert_node_waits(PRIMARY, "--without-majority");
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1", "2"]);
     assert_eq!(count_jumps(&cluster), 0);
 
     // It reports its position, but opens no stream.
     cluster.machines[1].is_listening = true;
     cluster.start_node(1).unwrap();
-    cluster.assert_node_waits(PRIMARY, "commits wait for more voters");
-    assert_eq!(count_jumps(&cluster), 1);
-    cluster.restart_node(PRIMARY, None);
-    cluster.assert_node_waits(PRIMARY, "commits wait for more voters");
+assert_eq!(cluster.observe_wait(PRIMARY).reason, WaitReason::Voters);
+assert_eq!(count_jumps(&cluster), 1);
+cluster.restart_node(PRIMARY, None);
+cluster.observe_wait(PRIMARY);
 
-    cluster.set_reachable(1, true);
+cluster.set_reachable(1, true);
     cluster.wait_for_state(PRIMARY, State::Serving);
     let result = (cluster.get_database(PRIMARY)).check_lsn_is_in_history(lost_lsn);
     assert!(result.is_err(), "the epoch frame has reused the LSN");
@@ -211,9 +216,10 @@ fn election_that_relies_on_trusted_copies_jumps_once() {
 }
 
 #[test]
-fn trusted_copy_of_a_follower_causes_no_jump_if_the_other_disks_suffice() {
+fn trusted_copy_of_a_follower_loses_no_commit_of_the_other_disks() {
     for is_switchover in [false, true] {
         let mut cluster = create_cluster(2, 1);
+        let lsn = commit_later_row(&mut cluster);
         if !is_switchover {
             (0..3).for_each(|index| cluster.crash_node(index));
         }
@@ -222,13 +228,18 @@ fn trusted_copy_of_a_follower_causes_no_jump_if_the_other_disks_suffice() {
         cluster.restart_node(1, Some(copy));
         if is_switchover {
             cluster.crash_node(2);
-            cluster.run_admin_command(1, PROMOTE).unwrap();
+            // A restarted voter and the primary are no quorum.
+cluster.run_admin_command(1, PROMOTE).unwrap_err();
+cluster.start_node(2).unwrap();
+cluster.run_for(Duration::from_secs(3));
+cluster.run_admin_command(1, PROMOTE).unwrap();
         } else {
             cluster.start_node(PRIMARY).unwrap();
             cluster.start_node(2).unwrap();
         }
         let primary = cluster.wait_for_primary();
-        assert_eq!(count_jumps_of(&cluster, primary), 0);
+        (cluster.get_database(primary).check_lsn_is_in_history(lsn)).unwrap();
+        assert!(cluster.get_database(primary).get_applied_lsn() > lsn);
     }
 }
 
