@@ -60,7 +60,7 @@ struct Operator {
     dropped_ids: BTreeSet<String>,
     /// The last poll's applied LSN of a serving primary.
     primary_lsn: u64,
-    /// Since when each poll has found the primary committing, and each follower current.
+    /// Since when each poll has found the primary committing with a quorum, and each follower current.
     healthy_since: BTreeMap<String, Instant>,
 }
 
@@ -80,7 +80,11 @@ impl Operator {
         }
         let infos = || answers.iter().map(|(_, info)| info);
         let get_lsn = |info: &Info| info.get_number("applied_lsn").unwrap_or(0);
-        let lsn = (infos().find(|info| info.is_serving_primary())).map_or(0, get_lsn);
+        // A change of voters needs a quorum, which also bounds the primary's lag.
+        let has_quorum = |info: &&Info| {
+            info.is_serving_primary() && info.get_number("lag_ms").is_ok_and(|lag_ms| lag_ms < 500)
+        };
+        let lsn = infos().find(has_quorum).map_or(0, get_lsn);
         let previous_lsn = std::mem::replace(&mut self.primary_lsn, lsn);
         let previous_times = std::mem::take(&mut self.healthy_since);
         for info in infos().filter(|info| info.get_text("role") == "follower") {
@@ -105,18 +109,7 @@ impl Operator {
         self.record_poll(&answers);
         let infos: Vec<Info> = answers.into_iter().map(|(_, info)| info).collect();
         let start_times = std::mem::take(&mut self.wait_start_times);
-        // A streaming follower can record a replacement, which must then join without the operator.
-        let has_streaming_follower = |info: &Info| {
-            (info.list_items("follower")).any(|follower| follower.contains("state=streaming"))
-        };
-        if (infos.iter()).any(|info| info.is_serving_primary() && has_streaming_follower(info)) {
-            return;
-        }
-        // Only a node that serves nothing is waiting.
-        let members: BTreeSet<_> = (infos.iter().filter(|info| !info.is_serving()))
-            .flat_map(|info| ["progress", "last_error"].map(|name| info.get_text(name)))
-            .flat_map(parse_awaited_members)
-            .collect();
+        let members: BTreeSet<_> = infos.iter().flat_map(list_awaited_members).collect();
         for (node_id, address) in members {
             let start_time = start_times.get(node_id).copied();
             let start_time = start_time.unwrap_or_else(Instant::now);
@@ -138,11 +131,12 @@ impl Operator {
     }
 }
 
-/// Returns the node ids and addresses for which `message` advises `member remove --lost`.
-fn parse_awaited_members(message: &str) -> impl Iterator<Item = (&str, SocketAddr)> {
-    let (_, advice) = message.split_once("--lost").unwrap_or_default();
-    advice.split(['(', ',', ')']).filter_map(|member| {
-        let (node_id, address) = member.trim().split_once(" at ")?;
+/// Returns the node ids and addresses of the voters and followers that a node waits for.
+fn list_awaited_members(info: &Info) -> impl Iterator<Item = (&str, SocketAddr)> {
+    let is_for_members = ["voters", "followers"].contains(&info.get_text("wait_reason"));
+    let members = info.get_text("wait_nodes").split(',');
+    members.filter(move |_| is_for_members).filter_map(|member| {
+        let (node_id, address) = member.split_once('@')?;
         Some((node_id, address.parse().ok()?))
     })
 }

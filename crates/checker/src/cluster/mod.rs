@@ -125,6 +125,7 @@ impl Cluster {
                 .partition(|&index| info.has_voter(infos[index].get_text("node_id")))
                 .into();
             Ok(info.is_serving_primary()
+                && info.get_number("voter_change_pending")? == 0
                 && info.get_number("voter_count")? == expected_count as u64
                 && followers[0].len() + 1 == expected_count)
         })?;

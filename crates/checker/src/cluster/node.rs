@@ -197,7 +197,7 @@ impl Node {
     }
 
     /// Fails unless this restarted primary recovers within `timeout`, names the stopped `follower`
-    /// in its `progress`, and then does not serve. Returns the duration of the recovery.
+    /// in its `wait_nodes`, and then does not serve. Returns the duration of the recovery.
     pub fn check_wait_for_follower(
         &mut self,
         follower: &Node,
@@ -207,7 +207,7 @@ impl Node {
         let has_recovered = wait_until(timeout, || {
             Ok(self.check_health()?
                 || Info::fetch(self.address)
-                    .is_ok_and(|info| info.get_text("progress").contains(&address)))
+                    .is_ok_and(|info| info.get_text("wait_nodes").contains(&address)))
         })?;
         let duration = start.elapsed();
         ensure!(

@@ -162,14 +162,14 @@ fn later_restore_accepts_no_lsn_of_an_earlier_one_and_its_lossy_promotion() {
 
 /// Returns a backup of a lossy successor, the former primary, which commits again, and the stopped
 /// successor.
-fn resume_former_primary() -> (Repository, Node, Node) {
+fn resume_former_primary(successor_arguments: &str) -> (Repository, Node, Node) {
     let (repository, mut former) = (Repository::create(), Node::create_primary(""));
     let proxy = Proxy::start(&former.address);
     former.kill();
     former.arguments = format!("--advertise {}", proxy.address);
     former.start();
-    let mut successor = Node::create_follower(&proxy.address);
-    former.wait_for_info("voter_count", "2");
+    let mut successor =
+        Node::create_follower_on(Disk::create_plain(), &proxy.address, successor_arguments);
     successor.assert_same_data(&former);
     // A restart would be an election, so the former primary only pauses, and receives no request.
     former.send_signal(Signal::STOP);
@@ -189,7 +189,7 @@ fn resume_former_primary() -> (Repository, Node, Node) {
 
 #[test]
 fn former_primary_is_a_fork_of_its_archived_lossy_successor() {
-    let (repository, former, _successor) = resume_former_primary();
+    let (repository, former, _successor) = resume_former_primary("");
     let stderr = repository.run_backup(&former, "").expect_status(1).stderr;
     assert!(
         !stderr.contains("log ends at"),
@@ -199,13 +199,22 @@ fn former_primary_is_a_fork_of_its_archived_lossy_successor() {
 }
 
 #[test]
-fn continuous_backup_exits_once_archived_successor_is_declared_lost() {
-    let (repository, former, mut successor) = resume_former_primary();
+fn backup_continues_once_archived_successor_is_declared_lost() {
+    let (repository, former, successor) = resume_former_primary("");
     let arguments = format!(
         "member remove {} --lost --address {}",
         successor.address, former.address
     );
+    // That is a forced promotion, whose jump passes the successor's LSNs.
     run_command(&mut build_command(&arguments)).expect_status(0);
+    former.connect().put_rows("b/", 1);
+    repository.back_up(&former, "");
+    repository.assert_restores_end_of(&former);
+}
+
+#[test]
+fn continuous_backup_exits_at_a_former_primary_that_needs_no_vote_of_its_archived_successor() {
+    let (repository, former, mut successor) = resume_former_primary("--no-vote");
     let arguments = format!(
         "--continuous --address {},{}",
         former.address, successor.address
@@ -243,7 +252,7 @@ fn start_backup_of_short_log(
 
 #[test]
 fn continuous_backup_waits_for_successor_beside_deposed_primary() {
-    let (repository, former, mut successor) = resume_former_primary();
+    let (repository, former, mut successor) = resume_former_primary("");
     let proxy = Proxy::start(&former.address);
     let addresses = format!("{},{}", proxy.address, successor.address);
     let archiver = start_backup_of_short_log(&repository, &proxy, &addresses);
