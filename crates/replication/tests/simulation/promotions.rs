@@ -250,7 +250,7 @@ fn interrupted_switchover_names_the_lost_voter_that_it_waits_for() {
     cluster.start_node(1).unwrap();
     cluster.assert_node_waits(1, WaitReason::Voters, &["2"]);
     cluster.declare_lost(1, 2);
-assert_eq!(cluster.wait_for_primary(), 1);
+    assert_eq!(cluster.wait_for_primary(), 1);
 }
 
 #[test]

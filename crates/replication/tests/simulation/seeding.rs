@@ -388,6 +388,7 @@ fn seed_from_a_replaced_database_ends_without_a_report_of_damage() {
             address: "9".to_owned(),
         },
         process_id: ProcessId(9),
+        state: None,
         zone: None,
         sent_at: now.into(),
         history: None,

@@ -165,12 +165,12 @@ fn trusted_copy_with_a_pending_change_reuses_no_lsn_and_needs_both_quorums() {
     // It reports its position, but opens no stream.
     cluster.machines[1].is_listening = true;
     cluster.start_node(1).unwrap();
-assert_eq!(cluster.observe_wait(PRIMARY).reason, WaitReason::Voters);
-assert_eq!(count_jumps(&cluster), 1);
-cluster.restart_node(PRIMARY, None);
-cluster.observe_wait(PRIMARY);
+    assert_eq!(cluster.observe_wait(PRIMARY).reason, WaitReason::Voters);
+    assert_eq!(count_jumps(&cluster), 1);
+    cluster.restart_node(PRIMARY, None);
+    cluster.observe_wait(PRIMARY);
 
-cluster.set_reachable(1, true);
+    cluster.set_reachable(1, true);
     cluster.wait_for_state(PRIMARY, State::Serving);
     let result = (cluster.get_database(PRIMARY)).check_lsn_is_in_history(lost_lsn);
     assert!(result.is_err(), "the epoch frame has reused the LSN");
@@ -229,10 +229,10 @@ fn trusted_copy_of_a_follower_loses_no_commit_of_the_other_disks() {
         if is_switchover {
             cluster.crash_node(2);
             // A restarted voter and the primary are no quorum.
-cluster.run_admin_command(1, PROMOTE).unwrap_err();
-cluster.start_node(2).unwrap();
-cluster.run_for(Duration::from_secs(3));
-cluster.run_admin_command(1, PROMOTE).unwrap();
+            cluster.run_admin_command(1, PROMOTE).unwrap_err();
+            cluster.start_node(2).unwrap();
+            cluster.run_for(Duration::from_secs(3));
+            cluster.run_admin_command(1, PROMOTE).unwrap();
         } else {
             cluster.start_node(PRIMARY).unwrap();
             cluster.start_node(2).unwrap();

@@ -375,7 +375,6 @@ fn promote_during_enrollment(
     (cluster, winner, enrolled)
 }
 
-
 /// `ABSENT_VOTER` has voted for the primary at the index `winner`, but lacks its frames. It must not
 /// replace that in a partition.
 fn assert_earlier_voter_is_refused(cluster: &mut Cluster, winner: usize) {
@@ -391,12 +390,13 @@ fn assert_earlier_voter_is_refused(cluster: &mut Cluster, winner: usize) {
     assert!(cluster.is_fresh(winner));
 }
 
-
-
 #[test]
 fn earlier_voter_cannot_replace_the_successor_of_an_enrollment() {
-    for (is_winner_voter, has_vote_of_primary) in [(true, false), (false, false), (true, true), (false, true)] {
-        let (mut cluster, winner, _) = promote_during_enrollment(is_winner_voter, has_vote_of_primary);
+    for (is_winner_voter, has_vote_of_primary) in
+        [(true, false), (false, false), (true, true), (false, true)]
+    {
+        let (mut cluster, winner, _) =
+            promote_during_enrollment(is_winner_voter, has_vote_of_primary);
         assert_earlier_voter_is_refused(&mut cluster, winner);
     }
 }
