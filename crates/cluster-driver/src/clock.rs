@@ -31,7 +31,7 @@ impl VirtualTime {
             elapsed: self.clone(),
             discarded: Self::default(),
             origin,
- skew,
+            skew,
         })
     }
 }
@@ -41,7 +41,7 @@ pub struct NodeClock {
     elapsed: VirtualTime,
     discarded: VirtualTime,
     origin: Duration,
- skew: Duration,
+    skew: Duration,
 }
 
 impl NodeClock {

@@ -292,6 +292,7 @@ fn lost_voter_does_not_prevent_a_lossless_promotion_after_a_restart_of_the_prima
     cluster.run_admin_command(FOLLOWER, PROMOTE).unwrap_err();
     cluster.run_for(Duration::from_secs(1));
     cluster.declare_lost(PRIMARY, 2);
+    assert_eq!(cluster.wait_for_primary(), PRIMARY);
     let digest = get_digest(&cluster.get_database(PRIMARY));
     cluster.run_admin_command(FOLLOWER, PROMOTE).unwrap();
     assert_eq!(get_digest(&cluster.get_database(FOLLOWER)), digest);

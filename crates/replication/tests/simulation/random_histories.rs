@@ -40,7 +40,9 @@ struct Run {
     /// The earlier states of its present disk, oldest first.
     snapshots: Vec<FaultFileSystem>,
     has_clone: bool,
-    has_asynchronous_commits: bool,
+    was_asynchronous: bool,
+    /// Whether an override has vouched for nodes that may in fact run beside another primary.
+    has_split_override: bool,
     commit_count: usize,
 }
 
@@ -68,7 +70,8 @@ impl Run {
             disk_faults,
             target,
             has_clone: false,
-            has_asynchronous_commits: false,
+            was_asynchronous: false,
+            has_split_override: false,
             commit_count: 0,
         }
     }
@@ -112,6 +115,7 @@ impl Run {
                 self.commit_rows();
             }
             self.cluster.run_tick();
+            self.was_asynchronous |= self.has_asynchronous_log();
         }
         self.commit_rows();
         (self.snapshots).push(self.cluster.machines[self.target].disk.clone_disk());
@@ -132,13 +136,19 @@ impl Run {
                 cluster.start_node(clone).unwrap();
                 self.has_clone = true;
             }
-            DiskFaults::Overrides => match random.random_range(0..6) {
-                0 if index != other => self.empty_disk(index, other),
-                0 | 1 => self.submit_command(index, FORCE_PROMOTE),
-                2 => self.submit_command(index, PROMOTE_WITHOUT_MAJORITY),
-                3 => cluster.restart_trusted_node(index),
-                _ => self.submit_command(index, AdminCommand::RemoveLostNode(other.to_string())),
-            },
+            DiskFaults::Overrides => {
+                let choice = random.random_range(0..6);
+                self.has_split_override |= choice > 1;
+                match choice {
+                    0 if index != other => self.empty_disk(index, other),
+                    0 | 1 => self.submit_command(index, FORCE_PROMOTE),
+                    2 => self.submit_command(index, PROMOTE_WITHOUT_MAJORITY),
+                    3 => cluster.restart_trusted_node(index),
+                    _ => {
+                        self.submit_command(index, AdminCommand::RemoveLostNode(other.to_string()))
+                    }
+                }
+            }
         }
     }
 
@@ -180,12 +190,21 @@ impl Run {
         }
     }
 
+    fn has_asynchronous_log(&self) -> bool {
+        let databases = self
+            .cluster
+            .machines
+            .iter()
+            .filter_map(|it| it.get_node()?.get_database());
+        (databases.filter_map(|database| database.get_membership()))
+            .any(|logged| !logged.membership.current.is_synchronous())
+    }
+
     /// Sends a commit to each node that accepts writes.
     fn commit_rows(&mut self) {
         for machine in (self.cluster.machines.iter()).filter(|machine| !machine.is_frozen) {
             if let Some(database) = machine.get_node().and_then(|node| node.get_writable().ok()) {
                 self.commit_count += 1;
-                self.has_asynchronous_commits |= !database.is_synchronous();
                 let put = format_put(&self.commit_count.to_string(), 10);
                 drop(submit_command(&database, &format!("COMMIT - {put}")));
             }
@@ -197,8 +216,7 @@ impl Run {
     fn recover_cluster(&mut self) {
         let indexes = 0..self.cluster.machines.len();
         indexes.clone().for_each(|index| self.repair_machine(index));
-        let allows_overrides =
-            self.disk_faults == DiskFaults::Overrides || self.has_asynchronous_commits;
+        let allows_overrides = self.disk_faults == DiskFaults::Overrides || self.was_asynchronous;
         for _ in 0..12 {
             self.cluster.run_for(Duration::from_secs(2));
             if self.has_converged() {
@@ -267,7 +285,10 @@ fn check_seed(seed: u64, disk_faults: DiskFaults) {
         run.run_step();
     }
     run.recover_cluster();
-    if run.has_asynchronous_commits && disk_faults != DiskFaults::Overrides {
+    if run.has_split_override {
+        run.cluster.permit_violations(&[Invariant::FreshRead]);
+    }
+    if run.was_asynchronous && disk_faults != DiskFaults::Overrides {
         run.cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
     }
 }

@@ -169,8 +169,11 @@ fn reseed_resumes_across_connection_losses_and_primary_restart() {
         connection_count += 1;
         assert!(connection_count < 12, "the copy makes no progress");
         if connection_count == 2 {
+            cluster.machines[follower].link.bytes_per_tick = Some(10_000);
             cluster.restart_node(PRIMARY, None);
             cluster.wait_for_state(PRIMARY, State::Serving);
+            assert_eq!(cluster.get_status(follower).state, State::Reseeding);
+            cluster.machines[follower].link.bytes_per_tick = None;
         }
         cluster.commit_rows(&format!("between{connection_count}"), 10, 10);
         if connection_count == 3 {
