@@ -10,13 +10,14 @@ from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
 
+from waybill.columns import encode_integer
 from waybill.commits import Commit, Committer
 from waybill.connection import encode_command
 from waybill.errors import ServerError, WaybillError
 from waybill.process_local import ProcessLocal
 from waybill.router import ReadPolicy, Router
 from waybill.schema import SchemaCache
-from waybill.table import Key, encode_integer
+from waybill.table import Key
 from waybill.topology import Node
 
 FOLLOWER_DELAY_S = 0.05
@@ -33,7 +34,9 @@ _PRIMARY_POLICY = ReadPolicy(prefers_primary=True)
 class Session:
     """Tracks the highest LSN seen, which every later read must reflect."""
 
-    def __init__(self, router: Router, committer: Committer, schemas: SchemaCache) -> None:
+    def __init__(
+        self, router: Router, committer: Committer, schemas: SchemaCache, reads_latest: bool = False
+    ) -> None:
         self.router = router
         self.committer = committer
         self.schemas = schemas
@@ -43,9 +46,9 @@ class Session:
         self._last_commit_time = -math.inf
         self._lock = ProcessLocal(threading.Lock)
         max_lag = router.monitor.options.max_lag
-        self._lag_arguments = []
+        self._lag_arguments = [b"LATEST"] if reads_latest else []
         if max_lag is not None:
-            self._lag_arguments = [b"MAXLAG", b"%d" % min(max_lag * 1000, MAX_LAG_MS)]
+            self._lag_arguments += [b"MAXLAG", b"%d" % min(max_lag * 1000, MAX_LAG_MS)]
 
     def observe_lsn(self, lsn: int) -> int:
         with self._lock.get_value():
