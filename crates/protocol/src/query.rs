@@ -12,7 +12,9 @@ const DEFAULT_MIN_LSN_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct ReadOptions {
     /// The LSN to wait for, or 0.
     pub min_lsn: u64,
-    /// How long to wait for `min_lsn`.
+    /// Whether the read must reflect every commit that was acknowledged before it was sent.
+    pub is_latest: bool,
+    /// How long to wait for `min_lsn` and for `is_latest`.
     pub timeout: Duration,
     /// The largest acceptable lag of the node.
     pub max_lag: Option<Duration>,
@@ -43,6 +45,13 @@ pub enum Query<'a> {
     },
     /// Finds or counts the rows that satisfy conditions.
     Find(Box<Find<'a>>),
+    /// Reads the columns of a table.
+    Schema {
+        /// The table name.
+        table: &'a [u8],
+        /// The argument of `UNLESS`: the version whose columns the client has.
+        known_version: Option<u64>,
+    },
 }
 
 /// The keys from `lower` up to, but excluding, `upper`.
@@ -100,6 +109,7 @@ impl<'a> Arguments<'a> {
     pub(crate) fn take_read_options(&mut self) -> Result<ReadOptions, Error> {
         let mut options = ReadOptions {
             min_lsn: 0,
+            is_latest: false,
             timeout: DEFAULT_MIN_LSN_TIMEOUT,
             max_lag: None,
             snapshot_id: None,
@@ -107,12 +117,18 @@ impl<'a> Arguments<'a> {
         loop {
             if self.take_if_keyword("MINLSN") {
                 options.min_lsn = self.take_number("MINLSN")?;
+            } else if self.take_if_keyword("LATEST") {
+                options.is_latest = true;
             } else if self.take_if_keyword("TIMEOUT") {
                 options.timeout = Duration::from_millis(self.take_number::<u32>("TIMEOUT")?.into());
             } else if self.take_if_keyword("MAXLAG") {
                 options.max_lag = Some(Duration::from_millis(self.take_number("MAXLAG")?));
             } else if self.take_if_keyword("SNAPSHOT") {
                 options.snapshot_id = Some(self.take_number("snapshot_id")?);
+            } else if options.is_latest && options.snapshot_id.is_some() {
+                return Err(Error::invalid(
+                    "LATEST cannot be combined with SNAPSHOT; pass it to SNAPSHOT.OPEN",
+                ));
             } else {
                 return Ok(options);
             }
@@ -129,14 +145,20 @@ impl<'a> Arguments<'a> {
             }),
             b"SCAN" => self.take_scan(),
             b"FIND" => Ok(Query::Find(Box::new(self.take_find()?))),
-            b"MINLSN" | b"TIMEOUT" | b"MAXLAG" | b"SNAPSHOT" => {
+            b"SCHEMA" => Ok(Query::Schema {
+                table: self.take_bytes("table")?,
+                known_version: (self.take_if_keyword("UNLESS"))
+                    .then(|| self.take_number("UNLESS"))
+                    .transpose()?,
+            }),
+            b"LATEST" | b"MINLSN" | b"TIMEOUT" | b"MAXLAG" | b"SNAPSHOT" => {
                 Err(keyword.reject("the options of READ before its first query"))
             }
             b"REV" => Err(keyword.reject("LIMIT as the last option of a SCAN")),
             b"WHERE" | b"COLUMNS" | b"CURSOR" => {
                 Err(keyword.reject("LIMIT or COUNT as the last option of a FIND"))
             }
-            _ => Err(keyword.reject("GET, SCAN or FIND")),
+            _ => Err(keyword.reject("GET, SCAN, FIND or SCHEMA")),
         }
     }
 
