@@ -386,7 +386,6 @@ fn seed_from_a_replaced_database_ends_without_a_report_of_damage() {
         std::iter::from_fn(|| follower.input.decode_message().unwrap()).collect::<Vec<_>>()
     };
     let answers = exchange_messages(Message::Hello(Hello {
-            state: None,
         follower: Peer {
             node_id: NodeId(9),
             address: "9".to_owned(),
