@@ -8,6 +8,8 @@ use waybill_wal::{DatabaseId, Lsn};
 
 use crate::{NodeId, Peer, ProcessId, Role, WaitStatus};
 
+/// The time without progress after which a follower is stalled.
+pub(crate) const STALL_THRESHOLD: Duration = Duration::from_secs(1);
 /// With more unsent log, a follower is catching up after an outage, or its link is always too slow.
 const MAX_BACKLOG_BYTES: u64 = 128 << 20;
 
@@ -60,6 +62,8 @@ pub struct FollowerStatus {
     pub is_compressed: bool,
     /// The nodes that stream through the follower.
     pub descendants: Vec<Peer>,
+    /// Those of them that have stopped reporting.
+    pub stalled_descendant_ids: Vec<NodeId>,
 }
 
 /// The progress of a checkpoint copy.
@@ -273,6 +277,7 @@ mod tests {
                 downstream_backlog_bytes: 500,
                 is_compressed: false,
                 descendants: Vec::new(),
+                stalled_descendant_ids: Vec::new(),
             };
             follower.get_path_backlog_bytes(unsent_bytes)
         };

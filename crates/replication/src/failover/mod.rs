@@ -71,8 +71,8 @@ pub(crate) struct Context {
 pub(crate) struct Outage {
     /// The members whose disks, as the operator has declared, never run again.
     pub lost_ids: Vec<NodeId>,
-    /// The followers that streamed through a relay when this node forced a new term as the primary.
-    pub relayed_ids: Vec<NodeId>,
+    /// The followers whose votes were not needed when this node forced a new term as the primary.
+    pub excused_ids: Vec<NodeId>,
     /// The last answer of each node. Any one survey can lack the node that shows a disk to be old.
     pub last_answers: BTreeMap<NodeId, MemberState>,
     /// The state in the last `Hello` of each member, while this node waits for its election.

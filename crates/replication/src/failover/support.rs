@@ -172,11 +172,11 @@ impl<'a> Support<'a> {
             return None;
         }
         // The lost voters of an asynchronous primary may have promoted any follower.
-        let relayed_ids = &self.context.outage.relayed_ids;
+        let excused_ids = &self.context.outage.excused_ids;
         let followers = membership
             .followers
             .iter()
-            .filter(|peer| !relayed_ids.contains(&peer.node_id));
+            .filter(|peer| !excused_ids.contains(&peer.node_id));
         let peers = followers
             .cloned()
             .chain(self.list_required_peers())
@@ -308,7 +308,16 @@ impl<'a> Support<'a> {
         if !needs_last_primary(membership) || self.list_last_primaries().next().is_some() {
             return Ok(());
         }
-        let primary = Vec::from_iter(membership.find_voter(membership.primary_id).cloned());
+        let later_primary = (self.list_members())
+            .filter(|state| {
+                state.primary_term > self.log.term && state.primary_term == self.get_primary_term()
+            })
+            .find_map(|state| state.primary.as_ref());
+        let primary = Vec::from_iter(
+            later_primary
+                .or(membership.find_voter(membership.primary_id))
+                .cloned(),
+        );
         let message = format!(
             "waiting for the primary of term {} at {}, whose last commits no follower may hold; \
              start it on its current disk, or if that disk is lost, run `waybill promote \
@@ -329,10 +338,13 @@ impl<'a> Support<'a> {
             self.get_membership(),
             &self.list_participants(),
         );
-        let message = format!(
+        let mut message = format!(
             "waiting for enough voters to elect a primary {}",
             clause.message
         );
+        if needs_last_primary(self.get_membership()) {
+            message += &format!("; {TRUST_ADVICE}");
+        }
         WaitStatus { message, ..clause }
     }
 

@@ -109,8 +109,12 @@ impl NodeState {
         let record = self.get_record();
         record.follows_primary
             || self.options.follow.is_none()
-            || (self.get_membership())
-                .is_some_and(|logged| logged.membership.has_vote(record.node_id))
+            || (self.get_membership()).is_some_and(|logged| {
+                // An asynchronous voter first learns what runs at a new `--follow` address.
+                let membership = &logged.membership;
+                membership.has_vote(record.node_id)
+                    && (membership.is_synchronous() || record.upstream_id.is_some())
+            })
     }
 
     /// Makes a node that has the address of another voter follow each primary, so that it can take

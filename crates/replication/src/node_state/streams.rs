@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use waybill_wal::Lsn;
 
-use crate::{FollowerStatus, NodeId, Peer};
+use crate::{FollowerStatus, NodeId, Peer, StreamState};
 
 #[derive(Default)]
 pub(crate) struct Streams {
@@ -53,6 +53,20 @@ impl Streams {
 
     pub fn list_followers(&self) -> impl Iterator<Item = &FollowerStatus> {
         self.followers.values()
+    }
+
+    /// Returns the followers that have stopped reporting, and those behind them.
+    pub fn list_stalled_ids(&self) -> Vec<NodeId> {
+        let mut node_ids = Vec::new();
+        for follower in self.followers.values() {
+            if follower.state == StreamState::Stalled {
+                let peers = follower.descendants.iter().chain([&follower.peer]);
+                node_ids.extend(peers.map(|peer| peer.node_id));
+            } else {
+                node_ids.extend(&follower.stalled_descendant_ids);
+            }
+        }
+        node_ids
     }
 
     /// Returns the direct and cascaded followers of `node_id`. The connection of an ended process can

@@ -104,7 +104,12 @@ pub enum Message {
     /// The newest members that the upstream knows. The follower stores them.
     Members(MemberList),
     /// The nodes that stream through the follower that sends this. Each may move to the primary.
-    Descendants(Vec<Peer>),
+    Descendants {
+        /// The nodes.
+        peers: Vec<Peer>,
+        /// Those of them that have stopped reporting, or whose relay has.
+        stalled_ids: Vec<NodeId>,
+    },
     /// A mark of an asynchronous primary that no quorum has confirmed. It ends the catch-up of a
     /// cascaded follower, but bounds no lag.
     UnconfirmedMark(Mark),

@@ -6,7 +6,7 @@ use waybill_engine::DiskLevel;
 
 use crate::NodeState;
 use crate::log_view::{find_epoch, get_committed_frame};
-use crate::protocol::{Hello, History, Message, Purpose};
+use crate::protocol::{Hello, History, MemberState, Message, Purpose};
 
 /// Returns the first message of a connection.
 pub(crate) fn create_hello(
@@ -32,7 +32,7 @@ pub(crate) fn create_hello(
         follower: node.get_follower_peer(),
         process_id: node.process_id,
         zone: node.options.zone.clone(),
-        state: (purpose != Purpose::Probe).then(|| Box::new(node.describe_member(now))),
+        state: (purpose != Purpose::Probe).then(|| Box::new(describe_follower(node, now))),
         sent_at: now.into(),
         history,
         purpose,
@@ -42,4 +42,13 @@ pub(crate) fn create_hello(
                 .then(|| database.get_max_replacement_bytes())
         }),
     })
+}
+
+/// A copy that introduces itself with a new node id has got no frame under it.
+fn describe_follower(node: &NodeState, now: Duration) -> MemberState {
+    let (mut state, peer) = (node.describe_member(now), node.get_follower_peer());
+    if peer != state.peer {
+        (state.peer, state.is_empty, state.is_copy) = (peer, true, false);
+    }
+    state
 }

@@ -68,7 +68,8 @@ pub(crate) struct Receiver {
     last_heartbeat: Option<Heartbeat>,
     /// The durable LSN and the heartbeat time in the last report.
     reported: (Lsn, Option<Timestamp>),
-    reported_descendants: Vec<Peer>,
+    /// The nodes and the stalled ones in the last `Descendants` message.
+    reported_descendants: (Vec<Peer>, Vec<NodeId>),
     /// The appended LSN at the last report, if that report asked for further frames.
     reported_insufficient_lsn: Option<Lsn>,
     /// See [`Report::members_lsn`](crate::protocol::Report::members_lsn).
@@ -113,7 +114,7 @@ impl Receiver {
             upstream: None,
             last_heartbeat: None,
             reported: (0, None),
-            reported_descendants: Vec::new(),
+            reported_descendants: Default::default(),
             reported_insufficient_lsn: None,
             members_lsn: None,
             stage: Stage::AwaitingAccept,

@@ -55,12 +55,14 @@ impl Receiver {
         if self.channel.output.has_remaining() {
             return;
         }
-        let descendants = self.node.list_descendants();
+        let stalled_ids = self.node.streams.lock().list_stalled_ids();
+        let descendants = (self.node.list_descendants(), stalled_ids);
         if descendants != self.reported_descendants {
             self.reported_descendants.clone_from(&descendants);
+            let (peers, stalled_ids) = descendants;
             self.channel
                 .output
-                .push_message(&Message::Descendants(descendants));
+                .push_message(&Message::Descendants { peers, stalled_ids });
         }
         let durable_lsn =
             database.map_or(0, |database| database.get_log().get_durable_position().lsn);

@@ -289,9 +289,12 @@ impl Sender {
                     return fail("SeedRequest does not match an offered checkpoint");
                 }
             }
-            (Stage::Streaming(stream), Message::Descendants(peers)) => {
+            (Stage::Streaming(stream), Message::Descendants { peers, stalled_ids }) => {
                 peers.iter().try_for_each(check_address).or_else(fail)?;
-                stream.status.descendants = peers;
+                (
+                    stream.status.descendants,
+                    stream.status.stalled_descendant_ids,
+                ) = (peers, stalled_ids);
             }
             (Stage::Streaming(stream), Message::LatestLsnRequest(time)) => {
                 stream.barrier.record_request(time, now);

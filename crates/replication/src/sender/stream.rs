@@ -20,10 +20,8 @@ use crate::failover::ReportEffect;
 use crate::lag::ClockOffset;
 use crate::protocol::{CloseReason, Heartbeat, Hello, LogRank, Message, OutputQueue, Report};
 use crate::seed::SeedSource;
+use crate::status::STALL_THRESHOLD;
 use crate::{FollowerStatus, NodeState, Peer, StreamState};
-
-/// The time without progress after which a follower is shown as stalled.
-const STALL_THRESHOLD: Duration = Duration::from_secs(1);
 
 pub(super) struct Stream {
     pub source: Source,
@@ -68,6 +66,7 @@ impl Stream {
             downstream_backlog_bytes: 0,
             is_compressed: false,
             descendants: Vec::new(),
+            stalled_descendant_ids: Vec::new(),
         };
         Self {
             source,

@@ -10,15 +10,29 @@ use crate::failover::Context;
 use crate::failover::enrollment::{Roster, record_removal};
 use crate::failover::quorum::{has_half_of_voters, has_same_quorums, is_quorum};
 use crate::log_view::create_member_list;
+use crate::status::STALL_THRESHOLD;
 use crate::{NodeId, Peer};
 
 impl Leader {
     /// Logs the next membership, if one is due. Returns whether only a forced promotion can go on.
     pub(super) fn review_membership(&mut self, now: Duration, context: &mut Context) -> bool {
-        let applicants = self.tracker.refresh_followers(now);
+        let mut applicants = self.tracker.refresh_followers(now);
         self.observe_followers(now);
         let logged = self.get_membership();
         let current = &logged.membership;
+        // A name that no earlier member can store would only make a restart wait for another node.
+        let mut announced = current
+            .list_members()
+            .filter(|peer| self.tracker.is_announced(peer.node_id))
+            .peekable();
+        if announced.peek().is_some()
+            && !announced.any(|peer| {
+                !self.absent_members.contains_key(&peer.node_id)
+                    || context.survey.has_answered(peer)
+            })
+        {
+            applicants.clear();
+        }
         let lost_ids = &mut context.outage.lost_ids;
         lost_ids.retain(|&node_id| {
             !self.is_live(node_id) && current.list_members().any(|peer| peer.node_id == node_id)
@@ -39,7 +53,7 @@ impl Leader {
         }
         let needs_promotion = self.needs_forced_promotion(now, lost_ids);
         if needs_promotion {
-            context.outage.relayed_ids = self.list_relayed_ids();
+            context.outage.excused_ids = self.list_excused_ids(now);
         }
         needs_promotion
     }
@@ -161,18 +175,18 @@ impl Leader {
         );
         !is_quorum(&logged.membership, &participants)
             && has_half_of_voters(&logged.membership, &participants)
-            && self.list_missing_members(lost_ids).is_empty()
+            && self.list_missing_members(now, lost_ids).is_empty()
     }
 
-    /// Returns the members besides `lost_ids` that are not live, nor followers of a live relay.
-    pub(super) fn list_missing_members(&self, lost_ids: &[NodeId]) -> Vec<Peer> {
-        let (logged, relayed_ids) = (self.get_membership(), self.list_relayed_ids());
+    /// Returns the members besides `lost_ids` for which a forced promotion must wait.
+    pub(super) fn list_missing_members(&self, now: Duration, lost_ids: &[NodeId]) -> Vec<Peer> {
+        let (logged, excused_ids) = (self.get_membership(), self.list_excused_ids(now));
         let membership = &logged.membership;
         let is_missing = |&&Peer { node_id, .. }: &&Peer| {
             !(node_id == membership.primary_id
                 || self.is_live(node_id)
                 || lost_ids.contains(&node_id)
-                || (relayed_ids.contains(&node_id) && !membership.has_vote(node_id)))
+                || (excused_ids.contains(&node_id) && !membership.has_vote(node_id)))
         };
         membership
             .list_members()
@@ -181,12 +195,26 @@ impl Leader {
             .collect()
     }
 
-    fn list_relayed_ids(&self) -> Vec<NodeId> {
-        let streams = self.node.streams.lock();
-        let relays = (streams.list_followers()).filter(|relay| self.is_live(relay.peer.node_id));
-        (relays
-            .flat_map(|relay| &relay.descendants)
-            .map(|peer| peer.node_id))
-        .collect()
+    /// Returns the followers that have not been promoted, even if this node cannot call them: those
+    /// that wait for their first frames, and those that have reported to a relay since the last loss.
+    fn list_excused_ids(&self, now: Duration) -> Vec<NodeId> {
+        let logged = self.get_membership();
+        let follower_ids = logged.membership.followers.iter().map(|peer| peer.node_id);
+        let mut node_ids: Vec<NodeId> = follower_ids
+            .filter(|&id| !self.tracker.is_announced(id))
+            .collect();
+        if now >= self.loss_declared_at + 2 * STALL_THRESHOLD {
+            let streams = self.node.streams.lock();
+            let stalled_ids = streams.list_stalled_ids();
+            let relayed = streams
+                .list_followers()
+                .flat_map(|relay| &relay.descendants);
+            node_ids.extend(
+                relayed
+                    .map(|peer| peer.node_id)
+                    .filter(|id| !stalled_ids.contains(id)),
+            );
+        }
+        node_ids
     }
 }

@@ -52,6 +52,9 @@ impl Leader {
     ) {
         let timeout = self.node.options.timings.election_timeout;
         self.live = self.tracker.list_live_followers(now, timeout);
+        if matches!(command, AdminCommand::RemoveLostNode(_)) {
+            self.loss_declared_at = now;
+        }
         let command = match self.check_command(now, context, command) {
             Ok(Some(command)) => command,
             Ok(None) => return drop(reply.send(Ok(self.create_change(0)))),
@@ -96,7 +99,7 @@ impl Leader {
         let members = list_removable_members(membership);
         let node_id = find_lost_member(&members, name, &running_ids, lost_ids)?;
         let can_continue = is_quorum(membership, &participants) || !membership.has_vote(node_id);
-        let missing = self.list_missing_members(&[&lost_ids[..], &[node_id]].concat());
+        let missing = self.list_missing_members(now, &[&lost_ids[..], &[node_id]].concat());
         // They may still return.
         participants.extend(
             missing

@@ -33,6 +33,8 @@ pub(crate) struct Leader {
     started_at: Duration,
     /// When the epoch frame or the last membership was logged.
     changed_at: Duration,
+    /// When the operator last declared a member lost.
+    loss_declared_at: Duration,
     next_review_at: Duration,
     next_survey_at: Duration,
     /// The followers that were live at the last review.
@@ -82,6 +84,7 @@ impl Leader {
             tracker,
             started_at: now,
             changed_at: now,
+            loss_declared_at: now,
             next_review_at: now,
             next_survey_at: now,
             live: Vec::new(),

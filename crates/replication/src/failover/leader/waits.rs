@@ -33,7 +33,7 @@ impl Leader {
         if (is_unconfirmed && !is_quorum(membership, &participants))
             || (is_absent_for_long && live_count <= count && count < voter_count)
         {
-            let missing = self.list_missing_members(&context.outage.lost_ids);
+            let missing = self.list_missing_members(now, &context.outage.lost_ids);
             if !missing.is_empty()
                 && missing
                     .iter()
