@@ -5,7 +5,7 @@ import socket
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager
 from unittest import mock
 
 import pytest
@@ -17,7 +17,6 @@ from waybill import (
     Client,
     ConnectError,
     IneligibleNodeError,
-    OutcomeUnknownError,
     ServerError,
     Transaction,
     WaybillError,
@@ -242,48 +241,32 @@ def test_tables_are_listed_again_only_for_a_newer_row_with_a_null(nodes, shipmen
                 assert list_tables.call_count == expected_count
 
 
-@pytest.mark.parametrize("is_used", [False, True])
-def test_database_of_a_minority_is_left_once_the_other_nodes_answer(
-    cluster, nodes, shipments, is_used
-):
+def test_requests_wait_for_a_majority_of_the_listed_nodes(cluster, nodes, shipments):
     deletion = Transaction().delete(shipments, "a")
     for node in nodes:
         node.error_replies = {b"INFO": b"LOADING test"}
-    with (
-        ObservedNode(cluster.addresses[0], database_id="other", term=9, log_term=9) as foreign,
-        Client(list_addresses([foreign, *nodes[:2]]), retry_timeout=0) as client,
-    ):
-        if is_used:
+    with ObservedNode(cluster.addresses[0], database_id="other", term=9, log_term=9) as foreign:
+        addresses = list_addresses([foreign, *nodes[:2]])
+        with Client(addresses, retry_timeout=0.2) as client:
+            for request in [lambda: client.commit(deletion), lambda: client.get(shipments, "a")]:
+                with pytest.raises(IneligibleNodeError, match="only 1 of 3 listed nodes"):
+                    request()
+        with Client(addresses) as client:
+            for node in nodes:
+                node.error_replies = {}
             client.commit(deletion)
-        for node in nodes:
-            node.error_replies = {}
-        if is_used:
-            unknown_count = 0
-            with pytest.raises(IneligibleNodeError, match="as many listed nodes"):  # noqa: PT012
-                for _ in range(6000):
-                    try:
-                        client.commit(deletion)
-                    except OutcomeUnknownError:
-                        # One commit can be in transit when its node becomes ineligible.
-                        unknown_count += 1
-                    assert unknown_count <= 1
-                    time.sleep(0.01)
-        else:
-            client.commit(deletion)
-            assert foreign.commands == []
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it resembles a sole survivor")
-def test_no_commit_reaches_another_database_while_only_that_answers(cluster, nodes, shipments):
-    for node in nodes:
-        node.error_replies = {b"INFO": b"LOADING test"}
-    with (
-        ObservedNode(cluster.addresses[0], database_id="other") as foreign,
-        suppress(IneligibleNodeError),
-        Client(list_addresses([foreign, *nodes[:2]]), retry_timeout=0) as client,
-    ):
-        client.commit(Transaction().delete(shipments, "a"))
     assert foreign.commands == []
+
+
+def test_one_node_with_the_cluster_name_outweighs_a_majority(nodes, shipments):
+    nodes[0].fields = {"cluster_name": "ledger"}
+    nodes[1].fields = nodes[2].fields = {"database_id": "other"}
+    with Client(list_addresses(nodes), cluster_name="ledger") as client:
+        client.commit(Transaction().delete(shipments, "a"))
+        client.start_session().get(shipments, "a")
+    assert nodes[1].commands == nodes[2].commands == []
+    with pytest.raises(IneligibleNodeError, match="cluster name 'staging'"):
+        Client(list_addresses(nodes), cluster_name="staging")
 
 
 def test_term_without_a_primary_deposes_no_node(nodes, shipments):
@@ -309,7 +292,7 @@ def test_hedges_of_late_reads_are_bounded():
     topology = Topology(["a:1", "b:1", "c:1"], None)
     for node in topology.nodes:
         topology.record_status(node, Status("own", is_serving=True), now=0)
-    topology.finish_survey(now=0)
+    topology.finish_survey()
     hedges = [topology.choose_hedge([topology.choose_reader(False, 0)], 0) for _ in range(10_000)]
     assert 1000 <= len(list(filter(None, hedges))) <= 1100
 

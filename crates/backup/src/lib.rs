@@ -55,6 +55,8 @@ pub struct Sources {
     pub addresses: Vec<String>,
     /// The number of addresses, from the first, that the operator has listed.
     pub listed_count: usize,
+    /// The only database that an empty repository may adopt, or why that is not known.
+    pub database_id: Result<String, String>,
     /// The trusted certificates and the admin password.
     pub connector: Connector,
 }

@@ -33,6 +33,8 @@ const PROBE_DELAY: Duration = Duration::from_secs(2);
 pub enum UnsuitableNode {
     #[error("the node is not serving")]
     NotServing,
+    #[error("an empty repository cannot adopt its database: {0}")]
+    Unidentified(String),
     #[error("its log does not hold LSN {0}")]
     LacksLog(Lsn),
     #[error(
@@ -221,6 +223,12 @@ impl Backup<'_> {
         }
         if let (None, Some(offered)) = (self.archive.database_id, &offered) {
             let database_id = offered.offer.database_id;
+            let expected_id =
+                (self.sources.database_id.clone()).map_err(UnsuitableNode::Unidentified)?;
+            ensure!(
+                database_id.to_string() == expected_id,
+                UnsuitableNode::Unidentified(format!("expected database {expected_id}"))
+            );
             self.archive.writer.write_database_id(database_id).await?;
             self.archive.database_id = Some(database_id);
         }
@@ -494,6 +502,7 @@ mod tests {
             sources: Sources {
                 addresses: vec![address.clone()],
                 listed_count: 1,
+                database_id: Err(String::new()),
                 connector: Default::default(),
             },
             options: &BackupOptions {

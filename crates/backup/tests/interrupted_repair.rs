@@ -49,6 +49,7 @@ async fn run_repair(disk: &FaultFileSystem) -> anyhow::Result<RepairReport> {
     let sources = Sources {
         addresses: Vec::new(),
         listed_count: 0,
+        database_id: Err(String::new()),
         connector: Default::default(),
     };
     let options = RepairOptions {

@@ -24,6 +24,11 @@ pub struct ClientOptions {
     pub max_lag: Option<Duration>,
     /// The password and the TLS settings. Default: neither.
     pub connector: Connector,
+    /// The `--cluster-name` of the nodes. With it, one listed node that reports it suffices. Without
+    /// it, the first request waits until a majority of them reports one database. Default: `None`.
+    pub cluster_name: Option<String>,
+    /// The only `database_id` to use, for a caller that has already chosen it. Default: `None`.
+    pub database_id: Option<String>,
 }
 
 impl Default for ClientOptions {
@@ -34,13 +39,15 @@ impl Default for ClientOptions {
             retry_timeout: Duration::from_secs(30),
             max_lag: None,
             connector: Connector::default(),
+            cluster_name: None,
+            database_id: None,
         }
     }
 }
 
 /// A client of one cluster, with one pipelined connection per node and another for probes.
 ///
-/// It uses only nodes of the database that it found first, and none in a term below the highest seen.
+/// It uses only nodes of [one database](ClientOptions::cluster_name), and none in a term below the highest seen.
 ///
 /// Clones share the connections and the session. A read in a session reflects every commit and
 /// every read that completed in that session before the read began.

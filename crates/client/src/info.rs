@@ -1,6 +1,6 @@
 //! The reply to `INFO`.
 
-use crate::{Result, Value};
+use crate::{NodeIdentity, Result, Value};
 
 /// The `name:value` fields with which a node describes itself.
 #[derive(Clone, Debug)]
@@ -33,7 +33,15 @@ impl Info {
 
     /// Returns the newest term that the node knows to have had a primary.
     pub fn get_log_term(&self) -> u64 {
-        (self.get_u64("log_term").or(self.get_u64("term"))).unwrap_or(0)
+        self.get_u64("log_term").unwrap_or(0)
+    }
+
+    /// Returns the node's database id and cluster name.
+    pub fn get_identity(&self) -> NodeIdentity<'_> {
+        NodeIdentity {
+            database_id: self.get("database_id").unwrap_or_default(),
+            cluster_name: self.get("cluster_name").unwrap_or_default(),
+        }
     }
 
     /// Returns whether the node has the role of the primary.

@@ -23,6 +23,8 @@ pub fn list_info_fields(
     health: &Health,
 ) -> Vec<(String, String)> {
     let mut fields = vec![("version".to_owned(), env!("CARGO_PKG_VERSION").to_owned())];
+    let cluster_name = context.options.cluster_name.clone().unwrap_or_default();
+    fields.push(("cluster_name".to_owned(), cluster_name));
     fields.extend(status.get_info_fields());
     fields.push((
         "health".to_owned(),

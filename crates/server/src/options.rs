@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use waybill_engine::DatabaseOptions;
 use waybill_net::{Connector, parse_address};
+use waybill_protocol::limits::MAX_NAME_BYTES;
 use waybill_protocol::parse_duration;
 use waybill_replication::{NodeOptions, ReplicationTimings};
 
@@ -34,6 +35,10 @@ pub struct ServeOptions {
     /// Address at which others reach this node. Required with a wildcard --listen [default: the listen address]
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub advertise: Option<String>,
+    /// A name that clients can check, to know the database from one node. Give all nodes of a
+    /// database the same one, and no other database
+    #[arg(long, value_name = "NAME", value_parser = parse_cluster_name)]
+    pub cluster_name: Option<String>,
     /// Run as a follower of this primary or follower
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub follow: Option<String>,
@@ -204,6 +209,15 @@ fn parse_nonzero_duration(text: &str) -> Result<Duration, String> {
         Duration::ZERO => Err("expected more than 0s".to_owned()),
         duration => Ok(duration),
     }
+}
+
+fn parse_cluster_name(text: &str) -> Result<String, &'static str> {
+    let is_valid = text.len() <= MAX_NAME_BYTES
+        && text.starts_with(|character: char| character.is_ascii_alphabetic())
+        && (text.bytes()).all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+    is_valid.then(|| text.to_owned()).ok_or(
+        "expected a letter, followed by at most 127 letters, digits, dots, underscores or hyphens",
+    )
 }
 
 fn parse_election_timeout(text: &str) -> Result<Duration, String> {

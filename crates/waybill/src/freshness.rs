@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use clap::Args;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use waybill_client::{Client, ClientOptions, Connector, Info};
+use waybill_client::{Client, Connector, Info};
 
 use crate::discovery::{AddressOptions, DiscoveredNode};
 use crate::request::fetch_info;
@@ -70,10 +70,7 @@ impl ReaderOptions {
             }
         }
 
-        let mut options = ClientOptions {
-            connector,
-            ..ClientOptions::default()
-        };
+        let mut options = self.nodes.create_client_options(connector, &nodes);
         if self.allow_stale {
             options.max_lag = Some(UNLIMITED_LAG);
         }

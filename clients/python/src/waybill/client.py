@@ -35,11 +35,13 @@ class Client:
     """A thread-safe client of one cluster, with a connection pool per node.
 
     A read reflects every commit and read that completed in the same session before it began.
-    The client uses only nodes of the database that it found first, in the highest term seen.
+    The client uses only nodes of one database, in the highest term seen.
 
     Args:
         addresses: Nodes, as `HOST:PORT`, of which one must answer. The primary may be left out;
             reads use the followers that are listed.
+        cluster_name: The `--cluster-name` of the nodes. With it, one listed node that reports it
+            suffices. Without it, the first request waits until a majority reports one database.
         connect_timeout: Seconds for opening a connection, and for asking a node for its role.
         request_timeout: Seconds for which one attempt of a request may receive nothing.
         retry_timeout: Seconds after which a request is not attempted again.
@@ -54,6 +56,7 @@ class Client:
         self,
         addresses: str | Sequence[str] = "127.0.0.1:7400",
         *,
+        cluster_name: str | None = None,
         connect_timeout: float = 2.0,
         request_timeout: float = 10.0,
         retry_timeout: float = 30.0,
@@ -64,7 +67,13 @@ class Client:
         if isinstance(addresses, str):
             addresses = addresses.split(",")
         options = Options(
-            connect_timeout, request_timeout, retry_timeout, max_lag, redis_options, insecure_no_tls
+            connect_timeout,
+            request_timeout,
+            retry_timeout,
+            max_lag,
+            redis_options,
+            insecure_no_tls,
+            cluster_name,
         )
         router = Router(Monitor(addresses, options))
         self._session = Session(router, Committer(router), SchemaCache(router))

@@ -8,7 +8,6 @@ from __future__ import annotations
 import threading
 import time
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -16,7 +15,6 @@ from waybill.connection import PENDING, Connection, ConnectionPool, encode_comma
 from waybill.errors import (
     ConnectError,
     DisconnectedError,
-    IneligibleNodeError,
     ServerError,
     WaybillError,
 )
@@ -25,7 +23,7 @@ from waybill.topology import PROBE_INTERVAL_S, Node, Status, Topology
 from waybill.transport import Endpoint, start_thread
 
 SURVEY_GRACE_PERIOD_S = 0.1
-"""Once a majority has answered the first probes, the other nodes get this much longer."""
+"""Once the first probes suffice to choose the database, the other nodes get this much longer."""
 MIN_SEARCH_INTERVAL_S = 0.01
 """A search probes all nodes every sixteenth of its duration, but at most this often."""
 MAX_SEARCH_INTERVAL_S = 0.25
@@ -46,6 +44,7 @@ class Options:
     max_lag: float | None
     redis_options: Mapping[str, Any]
     insecure_no_tls: bool
+    cluster_name: str | None
 
 
 class Monitor:
@@ -55,11 +54,10 @@ class Monitor:
         if not addresses:
             raise ValueError("addresses is empty")
         self.options = options
-        self.topology = Topology(addresses, options.max_lag)
+        self.topology = Topology(addresses, options.max_lag, options.cluster_name)
         self._synchronization = ProcessLocal(self._initialize_process)
         self._pools = {node: self._create_pool(node) for node in self.topology.nodes}
         self._is_closed = False
-        self._is_database_final = False
         try:
             self._survey_nodes()
         except BaseException:
@@ -97,21 +95,12 @@ class Monitor:
         else:
             self.get_pool(node).release(connection)
 
-    def finalize_database(self) -> None:
-        """Precedes every request. Repeats the survey once if only a minority answered the first."""
-        if not (self._is_database_final or self.topology.is_database_confirmed):
-            # After a tie, `Topology.check_database` refuses every node.
-            with suppress(IneligibleNodeError):
-                self._survey_nodes(is_final=True)
-
     def choose_primary(self) -> Node:
-        self.finalize_database()
         with self.lock:
             self._start_probes(self.topology.nodes, PROBE_INTERVAL_S)
             return self.topology.choose_primary()
 
     def choose_reader(self, prefers_primary: bool, excluded: Collection[Node]) -> Node:
-        self.finalize_database()
         with self.lock:
             node = self.topology.choose_reader(prefers_primary, time.monotonic(), excluded)
             self._start_probes(self.topology.nodes, PROBE_INTERVAL_S)
@@ -124,7 +113,11 @@ class Monitor:
 
     def open_verified_connection(self, node: Node) -> Connection:
         """Returns a connection that has just answered `INFO` with the client's database id."""
-        connection = self._connect_and_record_status(node)
+        try:
+            connection = self._connect_and_record_status(node)
+        except WaybillError:
+            self.topology.check_database_is_chosen(node)
+            raise
         try:
             self.topology.check_database(node, connection.status)
         except WaybillError:
@@ -172,7 +165,7 @@ class Monitor:
             Endpoint(node.address, *timeouts, options.redis_options, options.insecure_no_tls)
         )
 
-    def _survey_nodes(self, is_final: bool = False) -> None:
+    def _survey_nodes(self) -> None:
         def is_complete() -> bool:
             return not any(node.is_probe_pending for node in self.topology.nodes)
 
@@ -182,12 +175,9 @@ class Monitor:
         for node in unstarted_nodes:
             self._run_probe(node)
         with self.lock:
-            self._probe_end.wait_for(lambda: is_complete() or self.topology.has_database_majority())
+            self._probe_end.wait_for(lambda: is_complete() or self.topology.can_choose_database())
             self._probe_end.wait_for(is_complete, SURVEY_GRACE_PERIOD_S)
-            if self._is_database_final:
-                return
-            self._is_database_final = is_final
-            self.topology.finish_survey(time.monotonic())
+            self.topology.finish_survey()
             for node in self.topology.nodes:
                 if self.topology.is_obsolete(node, node.status):
                     self.get_pool(node).close_idle()

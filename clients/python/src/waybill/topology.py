@@ -1,7 +1,7 @@
 """What the client knows about the nodes, and which of them it should use. Performs no I/O.
 
-The database id is set before the first request, and `highest_term`, of a primary, then never
-decreases. A node with another id or a lower term is not eligible.
+The database id is chosen once, and `highest_term`, of a primary, then never decreases. No node is
+eligible before that, nor one with another id or a lower term.
 `crates/client/src/router/topology.rs` implements the same rules.
 """
 
@@ -9,11 +9,12 @@ from __future__ import annotations
 
 import math
 import random
-from collections import Counter
 from collections.abc import Callable, Collection, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from enum import IntEnum, auto
 
+from waybill.database_choice import UndecidedDatabaseError, choose_database
 from waybill.errors import IneligibleNodeError, ServerError, WaybillError
 
 PROBE_INTERVAL_S = 1.0
@@ -33,6 +34,7 @@ class Status:
     """The fields of `INFO` that routing depends on."""
 
     database_id: str = ""
+    cluster_name: str = ""
     run_id: str = ""
     """Identifies the node's process."""
     term: int = 0
@@ -52,9 +54,10 @@ class Status:
         fields = dict(line.split(":", 1) for line in lines if ":" in line)
         return cls(
             database_id=fields.get("database_id", ""),
+            cluster_name=fields.get("cluster_name", ""),
             run_id=fields.get("run_id", ""),
             term=int(fields.get("term", 0)),
-            log_term=int(fields.get("log_term", fields.get("term", 0))),
+            log_term=int(fields.get("log_term", 0)),
             is_primary=fields.get("role") == "primary",
             is_serving=fields.get("state") == "serving",
             is_synchronous=int(fields.get("sync_followers", 0)) > 0,
@@ -114,7 +117,9 @@ class Node:
 class Topology:
     """Not thread-safe: `Monitor` holds its lock."""
 
-    def __init__(self, addresses: Sequence[str], max_lag: float | None) -> None:
+    def __init__(
+        self, addresses: Sequence[str], max_lag: float | None, cluster_name: str | None = None
+    ) -> None:
         self.nodes = [Node(address) for address in dict.fromkeys(addresses)]
         self.primary_lsn = 0
         """An LSN that a primary has reported at `primary_lsn_time`."""
@@ -122,8 +127,7 @@ class Topology:
         self.last_commit_time = -math.inf
         self._max_lag_ms = 1000 * (DEFAULT_MAX_LAG_S if max_lag is None else max_lag)
         self._listed_nodes = list(self.nodes)
-        self.is_database_confirmed = False
-        """Whether more than half of the listed nodes have ever reported the client's database."""
+        self._cluster_name = cluster_name
         self._is_surveyed = False
         self._database_id: str | None = None
         self._highest_term = 0
@@ -142,27 +146,29 @@ class Topology:
         node.status_time = now
         node.probe_error = None
         node.has_failed_write = False
-        if self._is_surveyed:
-            self._adopt_status(node, now)
+        if self._database_id:
+            self._adopt_status(node)
+        elif self._is_surveyed:
+            self._pin_database()
 
-    def has_database_majority(self) -> bool:
-        return 2 * max(self._count_databases().values(), default=0) > len(self._listed_nodes)
+    def can_choose_database(self) -> bool:
+        with suppress(UndecidedDatabaseError):
+            return bool(self._choose_database())
+        return False
 
-    def finish_survey(self, now: float) -> None:
-        """Pins the database that most nodes have reported. Raises after a tie, or no answer."""
+    def finish_survey(self) -> None:
+        """Pins the database if the answers suffice.
+
+        Raises without any answer, or if all nodes have a database and still none is chosen.
+        """
         if all(node.status_time == -math.inf for node in self.nodes):
             errors = [node.probe_error for node in self.nodes if node.probe_error]
             # A reply, such as `WRONGPASS`, says more than another node's refused connection.
             raise max(errors, key=lambda error: isinstance(error, ServerError))
-        counts = self._count_databases().most_common(2)
-        if len(counts) == 2 and counts[0][1] == counts[1][1]:
-            databases = {node.address: node.status.database_id for node in self.nodes}
-            raise IneligibleNodeError(f"the nodes belong to different databases: {databases}")
-        self._database_id = counts[0][0] if counts else None
         self._is_surveyed = True
-        self._highest_term, self.primary_lsn_time = 0, -math.inf
-        for node in self.nodes:
-            self._adopt_status(node, now)
+        self._pin_database()
+        if not self._database_id and all(node.status.database_id for node in self.nodes):
+            self.check_database_is_chosen(self.nodes[0])
 
     def is_obsolete(self, node: Node, status: Status) -> bool:
         """Returns whether a connection that has answered `status` fails `check_eligibility`."""
@@ -178,19 +184,21 @@ class Topology:
             seen = f"this client has seen term {self._highest_term}"
             raise node.reject(f"it is in term {status.term}, but {seen}")
 
+    def check_database_is_chosen(self, node: Node) -> None:
+        """Raises, with the reason, as long as no node can be eligible."""
+        try:
+            if not self._database_id:
+                self._choose_database()
+        except UndecidedDatabaseError as error:
+            raise node.reject(str(error)) from None
+
     def check_database(self, node: Node, status: Status) -> None:
         found = status.database_id
         if not found:
             raise node.reject("it has no database yet")
+        self.check_database_is_chosen(node)
         if found != self._database_id:
             raise node.reject(f"it belongs to database {found}, expected {self._database_id}")
-        if self.is_database_confirmed:
-            return
-        counts = self._count_databases()
-        for other in counts.keys() - {found}:
-            if counts[other] >= counts[found]:
-                reason = f"at least as many listed nodes belong to database {other}"
-                raise node.reject(f"it belongs to database {found}, but {reason}")
 
     def check_primary(self, node: Node, status: Status) -> None:
         self.check_eligibility(node, status)
@@ -280,18 +288,31 @@ class Topology:
             self._slow_node = node
             self._slow_node_end = now + SUSPENSION_S
 
-    def _count_databases(self) -> Counter[str]:
-        return Counter(filter(None, (node.status.database_id for node in self._listed_nodes)))
+    def _choose_database(self) -> str:
+        answers = [
+            (node.status.database_id, node.status.cluster_name)
+            if node.status_time > -math.inf
+            else None
+            for node in self._listed_nodes
+        ]
+        return choose_database(answers, self._cluster_name)
 
-    def _adopt_status(self, node: Node, now: float) -> None:
-        self._database_id = self._database_id or node.status.database_id or None
+    def _pin_database(self) -> None:
+        with suppress(UndecidedDatabaseError):
+            database_id = self._choose_database()
+            members = [node for node in self.nodes if node.status.database_id == database_id]
+            # Threads without the lock must find the term once they find the id.
+            self._highest_term = max(node.status.log_term for node in members)
+            self._database_id = database_id
+            for node in members:
+                self._adopt_status(node)
+
+    def _adopt_status(self, node: Node) -> None:
         if node.status.database_id == self._database_id:
-            node_count = self._count_databases()[node.status.database_id]
-            self.is_database_confirmed |= 2 * node_count > len(self._listed_nodes)
             self._highest_term = max(self._highest_term, node.status.log_term)
         if self._is_serving_primary(node):
             self.primary_lsn = node.status.applied_lsn
-            self.primary_lsn_time = now
+            self.primary_lsn_time = node.status_time
 
     def _find_node(self, is_match: Callable[[Node], bool]) -> Node | None:
         """Prefers the presumed primary, because one node can have several addresses."""

@@ -108,7 +108,16 @@ impl Router {
 
     /// Returns the shared connection to `node`, unless that is in an earlier term.
     async fn get_eligible_connection(&self, node: NodeIndex) -> Result<NodeConnection> {
-        let open = self.get_connection(node).await?;
+        let open = match self.get_connection(node).await {
+            Ok(open) => open,
+            Err(error) => {
+                return self
+                    .monitor
+                    .lock_topology()
+                    .check_database_is_chosen(node)
+                    .and(Err(error));
+            }
+        };
         let check = (self.monitor.lock_topology()).check_connection(node, &open.status);
         check.inspect_err(|_| self.remove_connection(node, &open))?;
         Ok(open)

@@ -9,14 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{Notify, OnceCell, watch};
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use waybill_net::create_timeout_error;
 
 use super::topology::{NodeConnection, NodeIndex, PROBE_INTERVAL, Probe, Status, Topology};
 use crate::{ClientOptions, Connection, Error, Result};
 
-/// Once a majority has answered the first probes, the other nodes get this much longer.
+/// Once the first probes suffice to choose the database, the other nodes get this much longer.
 const SURVEY_GRACE_PERIOD: Duration = Duration::from_millis(100);
 /// A search probes all nodes every sixteenth of its duration, within these limits.
 const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(10);
@@ -34,7 +34,6 @@ pub struct Monitor {
     confirmed_primary: watch::Sender<Option<NodeIndex>>,
     /// Held by the one write that runs the search for all.
     search_lock: tokio::sync::Mutex<()>,
-    final_survey: OnceCell<()>,
 }
 
 /// Fails a probe whose task is dropped with its runtime, so that another runtime can start one.
@@ -59,47 +58,27 @@ impl Drop for ProbeGuard {
 }
 
 impl Monitor {
-    /// Probes all `addresses` and pins their database. Fails if no node answers.
+    /// Probes all `addresses`. See [`Topology::finish_survey`].
     pub async fn survey_nodes(addresses: &[String], options: ClientOptions) -> Result<Arc<Self>> {
         let monitor = Arc::new(Self {
-            topology: Mutex::new(Topology::new(addresses, options.max_lag)),
+            topology: Mutex::new(Topology::new(addresses, &options)),
             options,
             probe_end: Notify::new(),
             confirmed_primary: watch::Sender::default(),
             search_lock: tokio::sync::Mutex::default(),
-            final_survey: OnceCell::new(),
         });
         monitor.run_survey().await?;
         Ok(monitor)
-    }
-
-    /// Precedes every request. Repeats the survey once if only a minority has answered the first.
-    pub async fn finalize_database(self: &Arc<Self>) {
-        if self.final_survey.initialized() {
-            return;
-        }
-        // A task ends the survey also if each request is cancelled before that.
-        let monitor = self.clone();
-        let task = tokio::spawn(async move {
-            let repeat_survey = async || {
-                if !monitor.topology.lock().is_database_confirmed() {
-                    // After a tie, `Topology::check_database` refuses every node.
-                    let _ = monitor.run_survey().await;
-                }
-            };
-            monitor.final_survey.get_or_init(repeat_survey).await;
-        });
-        let _ = task.await;
     }
 
     async fn run_survey(self: &Arc<Self>) -> Result<()> {
         self.start_probes(None, Duration::ZERO);
         let is_complete = |topology: &Topology| !topology.has_pending_probes();
         let is_sufficient =
-            |topology: &Topology| is_complete(topology) || topology.has_database_majority();
+            |topology: &Topology| is_complete(topology) || topology.can_choose_database();
         self.wait_until(is_sufficient).await;
         let _ = timeout(SURVEY_GRACE_PERIOD, self.wait_until(is_complete)).await;
-        self.update_topology(|topology| topology.finish_survey(Instant::now()))
+        self.update_topology(Topology::finish_survey)
     }
 
     /// For queries, and for changes that leave the confirmed primary as it is.

@@ -44,7 +44,6 @@ impl Router {
         command: &Command,
         policy: ReadPolicy,
     ) -> Result<(Value, NodeIndex)> {
-        self.monitor.finalize_database().await;
         let mut retries = self.start_retries();
         let (mut failed_nodes, mut first_error, mut prefers_primary) = (Vec::new(), None, false);
         loop {

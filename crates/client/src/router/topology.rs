@@ -1,8 +1,8 @@
 //! What the client knows about the nodes, and which of them it should use. Performs no I/O.
 //!
 //! Invariants:
-//! - The database id is set before the first request. A node with another id is never eligible and
-//!   raises no term.
+//! - The database id is chosen once, and no node is eligible before that. A node with another id
+//!   never is, and raises no term.
 //! - `highest_term`, of a primary, then never decreases. A node with a lower term is not eligible.
 //! - The database id and the term belong to a connection. A name or a proxy can move to another
 //!   process while connections to the first stay open.
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::{Connection, Error, Info, Lsn, Result};
+use crate::{ClientOptions, Connection, Error, Info, Lsn, NodeIdentity, Result, choose_database};
 
 /// While the client sends requests, it probes each node at least this often.
 pub const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,6 +33,7 @@ pub type NodeIndex = usize;
 #[derive(Clone, Debug, Default)]
 pub struct Status {
     database_id: String,
+    cluster_name: String,
     /// Identifies the node's process.
     pub run_id: u64,
     term: u64,
@@ -52,6 +53,7 @@ impl From<Info> for Status {
         let get_number = |name| info.get_u64(name).unwrap_or(0);
         Self {
             database_id: get_text("database_id"),
+            cluster_name: get_text("cluster_name"),
             run_id: get_number("run_id"),
             term: get_number("term"),
             log_term: info.get_log_term(),
@@ -119,8 +121,7 @@ pub struct Topology {
     nodes: Vec<Node>,
     /// The number of nodes, from the first, that the caller has listed.
     listed_count: usize,
-    /// Whether more than half of the listed nodes have ever reported `database_id`.
-    is_database_confirmed: bool,
+    cluster_name: Option<String>,
     max_lag: Duration,
     /// Set once the first probes have ended. Until then, no answer decides the database id.
     is_surveyed: bool,
@@ -139,14 +140,14 @@ pub struct Topology {
 }
 
 impl Topology {
-    pub fn new(addresses: &[String], max_lag: Option<Duration>) -> Self {
+    pub fn new(addresses: &[String], options: &ClientOptions) -> Self {
         let mut topology = Self {
             nodes: Vec::new(),
             listed_count: 0,
-            is_database_confirmed: false,
-            max_lag: max_lag.unwrap_or(DEFAULT_MAX_LAG),
+            cluster_name: options.cluster_name.clone(),
+            max_lag: options.max_lag.unwrap_or(DEFAULT_MAX_LAG),
             is_surveyed: false,
-            database_id: None,
+            database_id: options.database_id.clone(),
             highest_term: 0,
             presumed_primary: 0,
             primary_lsn: None,
@@ -235,25 +236,25 @@ impl Topology {
         node.status_time = Some(now);
         node.probe_error = None;
         node.has_failed_write = false;
-        if self.is_surveyed {
-            self.adopt_status(index, now);
+        match self.database_id {
+            Some(_) => self.adopt_status(index, now),
+            None if self.is_surveyed => self.pin_database(),
+            None => {}
         }
     }
 
-    /// Returns whether more than half of the nodes have reported one database id.
-    pub fn has_database_majority(&self) -> bool {
-        (self.nodes.iter()).any(|node| self.has_majority(node))
+    /// Returns whether the answers so far suffice to send requests.
+    pub fn can_choose_database(&self) -> bool {
+        match &self.database_id {
+            Some(id) => self.nodes.iter().any(|node| node.status.database_id == *id),
+            None => self.choose_database().is_ok(),
+        }
     }
 
-    pub fn is_database_confirmed(&self) -> bool {
-        self.is_database_confirmed
-    }
-
-    /// Pins the database that most nodes have reported. Fails after a tie, or without any answer.
-    pub fn finish_survey(&mut self, now: Instant) -> Result<()> {
-        let answered = self.nodes.iter().filter(|node| node.status_time.is_some());
-        let Some(best) = (answered.clone()).max_by_key(|node| self.count_database_nodes(node))
-        else {
+    /// Pins the database if the answers suffice. Fails without any answer, or if all nodes have a
+    /// database and still none is chosen.
+    pub fn finish_survey(&mut self) -> Result<()> {
+        if self.nodes.iter().all(|node| node.status_time.is_none()) {
             let errors = self
                 .nodes
                 .iter()
@@ -261,40 +262,37 @@ impl Topology {
             // A reply, such as `WRONGPASS`, says more than another node's refused connection.
             let error = errors.min_by_key(|error| !matches!(error, Error::Server(_)));
             return Err(error.map_or(Error::InvalidArgument("addresses is empty"), Error::clone));
-        };
-        let database_id = &best.status.database_id;
-        let is_tied = |node: &&Node| {
-            node.status.database_id != *database_id
-                && self.count_database_nodes(node) == self.count_database_nodes(best)
-        };
-        if let Some(other) = answered.clone().find(is_tied) {
-            return Err(other.reject(format!(
-                "it belongs to database {}, but {} belongs to database {database_id}",
-                other.status.database_id, best.address
-            )));
         }
-        self.database_id = (!database_id.is_empty()).then(|| database_id.clone());
-        (self.is_surveyed, self.highest_term, self.primary_lsn) = (true, 0, None);
-        (0..self.nodes.len()).for_each(|index| self.adopt_status(index, now));
-        Ok(())
+        self.is_surveyed = true;
+        if self.database_id.is_none() {
+            self.pin_database();
+        }
+        let has_database = |node: &Node| !node.status.database_id.is_empty();
+        match self.database_id.is_none() && self.nodes.iter().all(has_database) {
+            true => self.check_database_is_chosen(0),
+            false => Ok(()),
+        }
+    }
+
+    /// Fails, with the reason, as long as no node can be eligible.
+    pub fn check_database_is_chosen(&self, index: NodeIndex) -> Result<()> {
+        match self.database_id {
+            Some(_) => Ok(()),
+            None => Err(self.nodes[index].reject(self.choose_database().err().unwrap_or_default())),
+        }
     }
 
     /// Fails unless `status`, an answer of the node, names the client's database.
     pub fn check_database(&self, index: NodeIndex, status: &Status) -> Result<()> {
-        let node = &self.nodes[index];
-        match (&*status.database_id, self.database_id.as_deref()) {
-            ("", _) | (_, None) => Err(node.reject("it has no database yet".to_owned())),
-            (found, Some(expected)) if found != expected => Err(node.reject(format!(
-                "it belongs to database {found}, expected {expected}"
-            ))),
-            (found, _) => match self.find_competing_database() {
-                Some(other) => Err(node.reject(format!(
-                    "it belongs to database {found}, but at least as many listed nodes belong to \
-                     database {other}"
-                ))),
-                _ => Ok(()),
-            },
-        }
+        let reason = match (&*status.database_id, self.database_id.as_deref()) {
+            ("", _) => "it has no database yet".to_owned(),
+            (_, None) => return self.check_database_is_chosen(index),
+            (found, Some(expected)) if found == expected => return Ok(()),
+            (found, Some(expected)) => {
+                format!("it belongs to database {found}, expected {expected}")
+            }
+        };
+        Err(self.nodes[index].reject(reason))
     }
 
     /// Fails unless the process that has answered `status` has the client's database and term.
@@ -511,44 +509,32 @@ impl Topology {
 
     fn adopt_status(&mut self, index: NodeIndex, now: Instant) {
         let node = &self.nodes[index];
-        let status = &node.status;
-        if status.database_id.is_empty()
-            || *(self.database_id).get_or_insert_with(|| status.database_id.clone())
-                != status.database_id
-        {
+        if self.database_id.as_ref() != Some(&node.status.database_id) {
             return;
         }
-        self.is_database_confirmed |= self.has_majority(node);
-        self.highest_term = self.highest_term.max(status.log_term);
+        self.highest_term = self.highest_term.max(node.status.log_term);
         if self.is_serving_primary(node) {
-            self.primary_lsn = Some((status.applied_lsn, now));
+            self.primary_lsn = Some((node.status.applied_lsn, now));
         }
     }
 
-    fn has_majority(&self, node: &Node) -> bool {
-        2 * self.count_database_nodes(node) > self.listed_count
+    fn choose_database(&self) -> Result<&str, String> {
+        let answers = self.nodes[..self.listed_count].iter().map(|node| {
+            node.status_time.map(|_| NodeIdentity {
+                database_id: &node.status.database_id,
+                cluster_name: &node.status.cluster_name,
+            })
+        });
+        choose_database(&Vec::from_iter(answers), self.cluster_name.as_deref())
     }
 
-    /// Unless the client's database is confirmed, returns another with as many listed nodes.
-    fn find_competing_database(&self) -> Option<&str> {
-        if self.is_database_confirmed {
-            return None;
+    fn pin_database(&mut self) {
+        self.database_id = self.choose_database().ok().map(str::to_owned);
+        for index in 0..self.nodes.len() {
+            if let Some(time) = self.nodes[index].status_time {
+                self.adopt_status(index, time);
+            }
         }
-        let is_foreign = |node: &Node| {
-            let found = &node.status.database_id;
-            !found.is_empty() && self.database_id.as_ref() != Some(found)
-        };
-        let listed = self.nodes[..self.listed_count].iter();
-        let best = listed.max_by_key(|node| (self.count_database_nodes(node), is_foreign(node)))?;
-        is_foreign(best).then_some(&best.status.database_id)
-    }
-
-    /// Returns how many listed nodes have reported the database id that `node` has.
-    fn count_database_nodes(&self, node: &Node) -> usize {
-        let database_id = &node.status.database_id;
-        (self.nodes[..self.listed_count].iter())
-            .filter(|other| !database_id.is_empty() && other.status.database_id == *database_id)
-            .count()
     }
 
     fn get_newest_status<'a>(&'a self, index: NodeIndex, status: &'a Status) -> &'a Status {
@@ -559,6 +545,7 @@ impl Topology {
     }
 
     fn check_probe(&self, index: NodeIndex) -> Result<()> {
+        self.check_database_is_chosen(index)?;
         (self.nodes[index].probe_error.clone()).map_or(Ok(()), Err)?;
         self.check_connection(index, &self.nodes[index].status)
     }
@@ -664,12 +651,12 @@ mod tests {
         let addresses: Vec<_> = (0..database_ids.len())
             .map(|node| format!("n:{node}"))
             .collect();
-        let mut topology = Topology::new(&addresses, None);
+        let mut topology = Topology::new(&addresses, &ClientOptions::default());
         for Probe { node, .. } in topology.start_probes(None, PROBE_INTERVAL, now) {
             let status = create_status(database_ids[node], 1, node == PRIMARY);
             topology.finish_probe(node, Ok(status), None, now);
         }
-        topology.finish_survey(now).map(|()| topology)
+        topology.finish_survey().map(|()| topology)
     }
 
     fn list_readers(topology: &Topology, now: Instant) -> Vec<NodeIndex> {
@@ -684,8 +671,7 @@ mod tests {
         topology.record_status(PRIMARY, create_status("other", 9, true), now);
         assert_eq!(list_readers(&topology, now), [1, 3]);
         let error = survey_nodes(&["other", "own"], now).unwrap_err();
-        let expected =
-            "cannot use n:0: it belongs to database other, but n:1 belongs to database own";
+        let expected = "cannot use n:0: the listed nodes hold different databases, other and own";
         assert_eq!(error.to_string(), expected);
     }
 

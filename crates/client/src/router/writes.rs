@@ -52,7 +52,6 @@ impl Router {
 
     /// Returns a recent LSN that is below that of every commit which is sent from now on.
     pub async fn get_recent_primary_lsn(&self) -> Result<Lsn> {
-        self.monitor.finalize_database().await;
         let get_lsn = || self.monitor.lock_topology().get_primary_lsn();
         match get_lsn() {
             Some((lsn, time)) if time.elapsed() < MAX_PRIMARY_LSN_AGE => Ok(lsn),
@@ -105,7 +104,6 @@ impl Router {
     where
         F: Future<Output = Result<T>>,
     {
-        self.monitor.finalize_database().await;
         let mut retries = self.start_retries();
         let mut is_ambiguous = false;
         loop {

@@ -41,6 +41,7 @@ impl MockNode {
             ("state", "serving"),
             ("database_id", "own"),
             ("term", "1"),
+            ("log_term", "1"),
             ("applied_lsn", "3"),
         ];
         let node = Self {
@@ -67,8 +68,13 @@ impl MockNode {
         node
     }
 
+    /// Setting `term` also sets `log_term`.
     pub fn set_info(&self, name: &'static str, value: &str) {
-        self.state.lock().info.insert(name, value.into());
+        let info = &mut self.state.lock().info;
+        if name == "term" {
+            info.insert("log_term", value.into());
+        }
+        info.insert(name, value.into());
     }
 
     pub fn set_reply_delay(&self, delay: Duration) {

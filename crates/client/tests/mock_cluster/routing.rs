@@ -353,34 +353,51 @@ async fn snapshot_checks_the_lag_of_its_own_connection_after_the_address_moves()
 }
 
 #[tokio::test]
-async fn database_of_a_minority_is_left_once_the_other_nodes_answer() {
-    for is_used in [false, true] {
-        let foreign = MockNode::start("primary", &vec![EMPTY_READ; 10_000]).await;
-        foreign.set_info("database_id", "other");
-        foreign.set_info("term", "9");
-        let first = MockNode::start(DISCONNECT, &[":4"]).await;
-        let second = MockNode::start(DISCONNECT, &[]).await;
-        let client = connect(&[&foreign, &first, &second], Duration::ZERO).await;
-        if is_used {
-            client.get::<Row>("t", "k").await.unwrap();
-        }
+async fn requests_wait_for_a_majority_of_the_listed_nodes() {
+    let foreign = MockNode::start("primary", &[]).await;
+    foreign.set_info("database_id", "other");
+    foreign.set_info("term", "9");
+    let first = MockNode::start(DISCONNECT, &[":4"]).await;
+    let second = MockNode::start(DISCONNECT, &[]).await;
+    let nodes = [&foreign, &first, &second];
+    let client = connect(&nodes, SHORT_RETRY_TIMEOUT).await;
+    assert_requests_fail(&client, "without a cluster name to check, a majority must").await;
+
+    let (client, transaction) = (connect(&nodes, TEST_TIMEOUT).await, build_transaction());
+    let restart_nodes = async {
         first.set_info("role", "primary");
         second.set_info("role", "follower");
-        if !is_used {
-            assert_eq!(client.commit(&build_transaction()).await.unwrap(), 4);
-            continue;
-        }
-        let error = loop {
-            match client.get::<Row>("t", "k").await {
-                Ok(_) => tokio::time::sleep(Duration::from_millis(10)).await,
-                Err(error) => break error.to_string(),
-            }
+    };
+    let (lsn, ()) = tokio::join!(run_with_timeout(client.commit(&transaction)), restart_nodes);
+    assert_eq!(lsn, 4);
+    assert_eq!(foreign.get_requests(), [""; 0]);
+}
+
+#[tokio::test]
+async fn one_node_with_the_cluster_name_outweighs_a_majority() {
+    let own = MockNode::start("primary", &[":4"]).await;
+    own.set_info("cluster_name", "ledger");
+    let foreign = [
+        MockNode::start("primary", &[]).await,
+        MockNode::start("follower", &[]).await,
+    ];
+    foreign
+        .iter()
+        .for_each(|node| node.set_info("database_id", "other"));
+    let connect_to = |name: &str| {
+        let options = ClientOptions {
+            cluster_name: Some(name.to_owned()),
+            ..ClientOptions::default()
         };
-        assert!(
-            error.ends_with("as many listed nodes belong to database own"),
-            "{error}"
-        );
-    }
+        Client::connect_with_options(
+            [&foreign[0].address, &foreign[1].address, &own.address],
+            options,
+        )
+    };
+    let client = connect_to("ledger").await.unwrap();
+    assert_eq!(client.commit(&build_transaction()).await.unwrap(), 4);
+    let error = connect_to("staging").await.unwrap_err().to_string();
+    assert!(error.contains("the cluster name \"staging\""), "{error}");
 }
 
 #[tokio::test]

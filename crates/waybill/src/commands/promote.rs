@@ -38,6 +38,10 @@ pub async fn run(options: Options) -> Result<ExitCode> {
         }
     }
     let (address, connector) = (&options.address, options.credentials.load_connector()?);
+    options
+        .credentials
+        .check_node_name(address, &connector)
+        .await?;
     let [term, lsn, may_lose_commits] = execute_cluster_command(address, &connector, &command)
         .await?
         .into_tuple()?;

@@ -8,7 +8,7 @@ use clap::Args;
 use serde_json::{Map, Value};
 use waybill_client::Info;
 
-use crate::discovery::{AddressOptions, DiscoveredNode, get_common_database_id};
+use crate::discovery::{AddressOptions, DiscoveredNode};
 use crate::durability::Durability;
 use crate::table::print_table;
 
@@ -52,6 +52,7 @@ pub async fn run(options: Options) -> Result<ExitCode> {
             }
         }
     }
+    options.nodes.check_common_database(&nodes)?;
     check_cluster(&nodes)?;
     Ok(ExitCode::SUCCESS)
 }
@@ -74,7 +75,6 @@ fn check_cluster(nodes: &[DiscoveredNode]) -> Result<()> {
         failing_count == 0,
         "{failing_count} of {node_count} nodes are failing"
     );
-    get_common_database_id(nodes.iter())?;
     let primary_count = count_nodes("role", "primary");
     ensure!(primary_count <= 1, "{primary_count} nodes are primaries");
     // With --no-discovery, the primary need not be among the nodes.

@@ -8,7 +8,7 @@ use anyhow::Result;
 use clap::Args;
 
 use crate::digests::collect_digests;
-use crate::discovery::{AddressOptions, get_common_database_id};
+use crate::discovery::AddressOptions;
 use crate::exit_status::CORRUPTION;
 use crate::table::print_table;
 
@@ -24,7 +24,7 @@ pub struct Options {
 pub async fn run(options: Options) -> Result<ExitCode> {
     let connector = options.nodes.load_connector()?;
     let nodes = options.nodes.discover_nodes(&connector).await;
-    get_common_database_id(nodes.iter())?;
+    options.nodes.check_common_database(&nodes)?;
     let addresses = nodes
         .into_iter()
         .map(|node| node.info.map(|_| node.address));

@@ -9,6 +9,7 @@ mod cluster_commands;
 mod cold_reads;
 mod contention;
 mod data_directory;
+mod database_identity;
 mod exhaustion;
 mod failover;
 mod format_fixtures;

@@ -89,7 +89,8 @@ fn gap_is_not_accepted_after_outage_while_another_node_has_log() {
 #[test]
 fn stale_node_is_copied_while_silent_nodes_are_probed_concurrently() {
     let (repository, primary) = (Repository::create(), Node::create_primary(""));
-    let follower = Node::create_follower(&primary.address);
+    let follower =
+        Node::create_follower_on(Disk::create_plain(), &primary.address, "--cluster-name a");
     let lsn = primary.connect().put_rows("a/", 1);
     follower.assert_same_data(&primary);
     primary.send_signal(Signal::STOP);
@@ -99,7 +100,7 @@ fn stale_node_is_copied_while_silent_nodes_are_probed_concurrently() {
         .each_ref()
         .map(|listener| listener.local_addr().unwrap().to_string());
     let _archiver = repository.start_backup(&format!(
-        "--continuous --no-discovery --address {},{}",
+        "--continuous --no-discovery --cluster-name a --address {},{}",
         addresses.join(","),
         follower.address
     ));
