@@ -51,6 +51,7 @@ and a lock for each replayed commit. No caller can use that promise exactly eith
 `tail` now promises what it prints. N is the applied LSN of the first node that proves to be current, by the same check that `export` uses. Kafka's `latest` and a watch
 of etcd without a revision also begin when the server answers. The search, `recent_commits.rs` and four fields of `INFO` are gone, with the tests of the search.
 
-The first fix stays in a simpler form: the answers of the discovery count for that check, so a silent node does not move the start by 5 s. The discovery no longer runs in rounds,
+The first fix stays in a simpler form: the answers of the discovery count for that check, and the listed nodes are polled beside it, so a silent node does not move the start by 5 s. At first only the
+discovery's answers counted, but a synchronous primary always reports some lag, and the first answer precedes its next confirmation. The discovery no longer runs in rounds,
 in which a silent listed node also delayed the request to the primary. A lagging follower no longer adds earlier commits
 (`tail_takes_its_start_from_a_current_node_whatever_the_clocks_say`).

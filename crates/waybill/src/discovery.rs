@@ -238,6 +238,10 @@ impl AddressOptions {
         Ok(())
     }
 
+    pub fn get_listed_addresses(&self) -> &[String] {
+        &self.addresses
+    }
+
     pub fn is_discovery_enabled(&self) -> bool {
         !self.no_discovery
     }

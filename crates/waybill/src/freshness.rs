@@ -1,6 +1,7 @@
 //! Connects `export` and `tail` to a state that holds every commit acknowledged before they began.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -34,7 +35,12 @@ impl ReaderOptions {
     pub async fn connect_client(&self) -> Result<Client> {
         let start_time = Instant::now();
         let connector = self.nodes.load_connector()?;
-        let nodes = self.nodes.discover_database(&connector).await?;
+        let mut early_answers = Vec::new();
+        let addresses = self.nodes.get_listed_addresses();
+        let nodes = tokio::select! {
+            nodes = self.nodes.discover_database(&connector) => nodes?,
+            never = collect_current_answers(addresses, &connector, start_time, &mut early_answers) => match never {},
+        };
         let mut addresses: Vec<_> = nodes.iter().map(|node| node.address.clone()).collect();
         let members = nodes.iter().filter(|node| node.get_database_id().is_some());
         let infos = members.filter_map(|node| node.info.as_ref().ok());
@@ -60,7 +66,8 @@ impl ReaderOptions {
                 newest_info,
                 start_time,
             };
-            let (address, lsn) = match check.find_current_answer(&nodes) {
+            let (address, lsn) = match check.find_current_answer(nodes.iter().chain(&early_answers))
+            {
                 Some(answer) => answer,
                 None => check.find_current_node(candidates).await?,
             };
@@ -92,6 +99,36 @@ fn get_lag(info: &Info) -> Duration {
     Duration::from_millis(info.get_u64("lag_ms").unwrap_or(u64::MAX))
 }
 
+/// Adds to `answers` the first one of each address whose lag is below the time since `start_time`.
+/// It runs beside the discovery, so that a wait for a silent node does not move the start of `tail`.
+async fn collect_current_answers(
+    addresses: &[String],
+    connector: &Connector,
+    start_time: Instant,
+    answers: &mut Vec<DiscoveredNode>,
+) -> Infallible {
+    let poll_node = async |address: &String| loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let request_time = Instant::now();
+        let info = fetch_info(address, connector).await;
+        let is_current =
+            |info: &Info| info.is_serving() && get_lag(info) <= request_time - start_time;
+        // A refused password must not be repeated.
+        if info.as_ref().ok().is_none_or(is_current) {
+            break DiscoveredNode {
+                address: address.clone(),
+                info,
+                request_time,
+            };
+        }
+    };
+    let mut polls = FuturesUnordered::from_iter(addresses.iter().map(poll_node));
+    while let Some(answer) = polls.next().await {
+        answers.push(answer);
+    }
+    std::future::pending().await
+}
+
 /// A node whose `lag_ms` is n has applied every commit acknowledged more than n ms ago. A node
 /// that is cut off never gets its lag below the time since `start_time`, as both grow alike.
 struct CurrencyCheck<'a> {
@@ -102,10 +139,12 @@ struct CurrencyCheck<'a> {
 }
 
 impl CurrencyCheck<'_> {
-    /// As [`Self::find_current_node`], among the answers of the discovery. That can have waited
-    /// seconds for a silent node since.
-    fn find_current_answer(&self, nodes: &[DiscoveredNode]) -> Option<(String, u64)> {
-        let answers = nodes.iter().filter_map(|node| {
+    /// As [`Self::find_current_node`], among answers that have already arrived.
+    fn find_current_answer<'a>(
+        &self,
+        nodes: impl Iterator<Item = &'a DiscoveredNode>,
+    ) -> Option<(String, u64)> {
+        let answers = nodes.filter_map(|node| {
             let lsn = self.check_answer(&node.address, node.info.as_ref().ok()?, node.request_time);
             Some((lsn.ok()?, node.address.clone()))
         });

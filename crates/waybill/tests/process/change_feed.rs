@@ -489,7 +489,20 @@ fn verify_and_status_refuse_nodes_of_two_databases() {
 
 #[test]
 fn tail_prints_what_commits_while_it_waits_for_a_silent_node() {
+    check_tail_beside_silent_node(&Node::create_primary(""), Duration::ZERO);
+}
+
+/// Such a primary always reports some lag, so its first answer does not show that it is current.
+#[test]
+fn tail_polls_a_synchronous_primary_while_it_waits_for_a_silent_node() {
     let primary = Node::create_primary("");
+    let _voters = [(); 2].map(|()| Node::create_follower(&primary.address));
+    primary.wait_for_info("sync_followers", "1");
+    check_tail_beside_silent_node(&primary, Duration::from_secs(2));
+}
+
+/// Commits `delay` after `tail` has begun to wait for a silent node.
+fn check_tail_beside_silent_node(primary: &Node, delay: Duration) {
     let silent = TcpListener::bind(generate_listen_address()).unwrap();
     let arguments = format!("--no-vote --advertise {}", silent.local_addr().unwrap());
     let _follower = Node::create_follower_on(Disk::create_plain(), &primary.address, &arguments);
@@ -501,6 +514,7 @@ fn tail_prints_what_commits_while_it_waits_for_a_silent_node() {
         let name = BufReader::new(stream).lines().nth(2);
         name.is_some_and(|name| name.is_ok_and(|name| name == "INFO"))
     });
+    std::thread::sleep(delay);
     let lsn = primary.connect().execute_for_number("COMMIT - PUT t a 0");
     drop((request, silent));
 

@@ -12,7 +12,7 @@ use crate::harness::{
 /// with its stopped follower. Returns the promoted node,
 /// whose own checkpoint is older than all rows, and the last commit that it has kept.
 fn discard_archived_commit(archive: impl FnOnce(&Node, &Node)) -> (Node, u64) {
-    let mut primary = Node::create_primary("");
+    let mut primary = Node::create_primary("--cluster-name a");
     let mut follower = Node::create_follower(&primary.address);
     let mut connection = primary.connect();
     let lsns = (0..40).map(|index| connection.put_rows(&format!("kept/{index}/"), 100));
@@ -38,7 +38,7 @@ fn retention_keeps_only_checkpoint_of_new_history() {
     let (mut archiver, mut old_paths) = (None, Vec::new());
     let (node, _) = discard_archived_commit(|primary, follower| {
         archiver = Some(repository.start_backup(&format!(
-            "--continuous --keep-checkpoints 1 --address {},{}",
+            "--continuous --keep-checkpoints 1 --cluster-name a --address {},{}",
             primary.address, follower.address
         )));
         repository.wait_for_lsn(1);
