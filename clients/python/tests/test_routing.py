@@ -357,3 +357,21 @@ def test_reads_prefer_a_damaged_follower_to_an_isolated_one():
     isolated.status = Status("own", is_serving=True, lag_ms=60_000)
     topology._database_id = "own"
     assert topology._get_read_rank(damaged, 0) < topology._get_read_rank(isolated, 0)
+
+
+@pytest.mark.parametrize("max_lsn_age", [0, 3600], ids=["by_probe", "by_commit"])
+def test_commits_reach_the_primary_to_which_their_only_address_has_moved(
+    cluster, shipments, monkeypatch, max_lsn_age
+):
+    deletion = Transaction().delete(shipments, "a")
+    with (
+        ObservedNode(cluster.addresses[0], run_id=1) as former,
+        Proxy(former.address) as service,
+        Client(service.address, retry_timeout=10) as client,
+    ):
+        client.commit(deletion)
+        monkeypatch.setattr("waybill.router.MAX_PRIMARY_LSN_AGE_S", max_lsn_age)
+        former.fields = {"run_id": 1, "role": "follower", "primary_address": ""}
+        former.error_replies = {b"COMMIT": b"READONLY this node is a follower"}
+        service.target_address = cluster.addresses[0]
+        client.commit(deletion)

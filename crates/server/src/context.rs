@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
@@ -65,6 +65,7 @@ pub struct ServerContext {
     pub start_time: Instant,
     /// Random, so that it tells this process from any other, also one on a copy of its directory.
     pub run_id: u64,
+    has_accepted_writes: AtomicBool,
 }
 
 impl ServerContext {
@@ -106,6 +107,7 @@ impl ServerContext {
             ),
             process_memory,
             start_time: Instant::now(),
+            has_accepted_writes: AtomicBool::new(false),
             run_id: rand::random(),
         }
     }
@@ -168,10 +170,18 @@ impl ServerContext {
 
     pub fn get_writable(&self) -> Result<Arc<Database>, Error> {
         let database = self.node.get_writable().map_err(convert_unavailable)?;
+        if !self.has_accepted_writes() {
+            self.has_accepted_writes.store(true, Relaxed);
+        }
         match self.get_abandoned_write_refusal() {
             Some(message) => Err(Error::new(ErrorCode::TryAgain, message)),
             None => Ok(database),
         }
+    }
+
+    /// Returns whether a client has written to this process as the primary.
+    pub fn has_accepted_writes(&self) -> bool {
+        self.has_accepted_writes.load(Relaxed)
     }
 
     pub fn get_abandoned_write_refusal(&self) -> Option<&'static str> {

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import os
 import selectors
 import socket
@@ -60,6 +61,7 @@ class Connection:
         """The time at which bytes last arrived."""
         self.status = Status()
         """The newest answer to `INFO` on this connection."""
+        self.open_time = time.monotonic()
         self.process_id = os.getpid()
         """The only process that may use the socket."""
         open_socket.setblocking(False)
@@ -111,6 +113,10 @@ class Connection:
         except DisconnectedError:
             return False
 
+    def expire(self) -> None:
+        """Keeps its pool from reusing it."""
+        self.open_time = -math.inf
+
     def close(self) -> None:
         self._selector.close()
         self._socket.close()
@@ -151,6 +157,7 @@ class ConnectionPool:
     def __init__(self, endpoint: Endpoint) -> None:
         self.endpoint = endpoint
         self._idle: list[tuple[Connection, float]] = []
+        self._expiry_time = 0.0
 
     def open_connection(self) -> Connection:
         return Connection(self.endpoint.address, self.endpoint.open_socket())
@@ -162,7 +169,10 @@ class ConnectionPool:
             except IndexError:
                 return None
             is_recent = time.monotonic() - release_time < IDLE_CHECK_AGE_S
-            if connection.process_id == os.getpid() and (is_recent or connection.is_open()):
+            is_usable = (
+                connection.process_id == os.getpid() and connection.open_time >= self._expiry_time
+            )
+            if is_usable and (is_recent or connection.is_open()):
                 return connection
             connection.close()
 
@@ -172,6 +182,10 @@ class ConnectionPool:
             connection.close()
         else:
             self._idle.append((connection, time.monotonic()))
+
+    def expire_connections(self) -> None:
+        """Ends the reuse of all open connections, also of those that are borrowed now."""
+        self._expiry_time = time.monotonic()
 
     def close_idle(self) -> None:
         with suppress(IndexError):

@@ -9,10 +9,13 @@ from concurrent.futures import Future, wait
 from typing import Any
 
 from waybill.connection import PENDING, Connection
-from waybill.errors import DisconnectedError, IneligibleNodeError
+from waybill.errors import DisconnectedError, IneligibleNodeError, ServerError
 from waybill.monitor import MIN_SEARCH_INTERVAL_S, Monitor
 from waybill.topology import Node, Status
 from waybill.transport import run_in_thread
+
+MISDIRECTED_WRITE_CODES = frozenset({"READONLY", "LOADING", "DIVERGED"})
+"""The connection's node takes no writes, although its address may lead to one that does."""
 
 
 class Exchange:
@@ -86,6 +89,9 @@ class Exchange:
             if not self.has_sent:
                 raise
             raise DisconnectedError(str(error)) from None
+        if isinstance(reply, ServerError) and reply.code in MISDIRECTED_WRITE_CODES:
+            assert self._connection
+            self._connection.expire()
         return reply
 
     def wait_for_primary_check(self) -> None:

@@ -30,6 +30,8 @@ MAX_SEARCH_INTERVAL_S = 0.25
 SEARCH_INTERVAL_DIVISOR = 16
 SILENCE_THRESHOLD_S = 0.1
 """A write starts a search once no primary has acknowledged anything for this long."""
+RECONNECT_INTERVAL_S = 0.5
+"""While no primary is found, each address is connected to again this often."""
 
 INFO_REQUEST = encode_command([b"INFO"])
 
@@ -58,6 +60,7 @@ class Monitor:
         self._synchronization = ProcessLocal(self._initialize_process)
         self._pools = {node: self._create_pool(node) for node in self.topology.nodes}
         self._is_closed = False
+        self._last_reconnect_time = 0.0
         try:
             self._survey_nodes()
         except BaseException:
@@ -187,6 +190,12 @@ class Monitor:
         interval = (time.monotonic() - start_time) / SEARCH_INTERVAL_DIVISOR
         interval = min(max(interval, MIN_SEARCH_INTERVAL_S), MAX_SEARCH_INTERVAL_S)
         self.topology.add_named_primary()
+        # An address may lead to the primary by now, while its connections lead to another node.
+        reconnect_time = max(start_time, self._last_reconnect_time) + RECONNECT_INTERVAL_S
+        if time.monotonic() >= reconnect_time and not self.topology.get_confirmed_primary():
+            self._last_reconnect_time = time.monotonic()
+            for node in self.topology.nodes:
+                self.get_pool(node).expire_connections()
         self._start_probes(self.topology.nodes, interval)
         return interval
 

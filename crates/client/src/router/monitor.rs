@@ -202,6 +202,7 @@ impl Monitor {
         let interval = start_time.elapsed() / SEARCH_INTERVAL_DIVISOR;
         let interval = interval.clamp(MIN_SEARCH_INTERVAL, MAX_SEARCH_INTERVAL);
         self.topology.lock().add_named_primary();
+        (self.topology.lock()).reconnect_if_due(start_time, Instant::now());
         self.start_probes(None, interval);
         sleep(interval).await;
     }

@@ -26,6 +26,8 @@ const DEFAULT_MAX_LAG: Duration = Duration::from_secs(1);
 /// One in this many reads may be hedged merely because it is late.
 const READS_PER_HEDGE: u32 = 10;
 const MAX_HEDGE_BURST: u32 = 100;
+/// While no primary is found, each address gets a new connection this often. An election is shorter.
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
 
 pub type NodeIndex = usize;
 
@@ -103,6 +105,8 @@ struct Node {
     is_probe_pending: bool,
     /// A probe has its own connection, where it waits behind no request.
     probe_connection: Option<NodeConnection>,
+    /// Makes the next probe open a new connection.
+    needs_reconnect: bool,
     min_round_trip: Option<Duration>,
     /// Set from a failed write until the next answer.
     has_failed_write: bool,
@@ -131,6 +135,7 @@ pub struct Topology {
     /// An LSN that a primary has reported, and the time of that report.
     primary_lsn: Option<(Lsn, Instant)>,
     last_commit_time: Option<Instant>,
+    last_reconnect_time: Option<Instant>,
     /// A node that has lost to a hedged read, and until when. There is at most one, so that
     /// overload cannot move the reads of all followers to the primary.
     slow_node: Option<(NodeIndex, Instant)>,
@@ -152,6 +157,7 @@ impl Topology {
             presumed_primary: 0,
             primary_lsn: None,
             last_commit_time: None,
+            last_reconnect_time: None,
             slow_node: None,
             read_count: 0,
             hedge_budget: MAX_HEDGE_BURST * READS_PER_HEDGE,
@@ -184,7 +190,9 @@ impl Topology {
                 node.is_probe_pending = true;
                 node.probe_start_time = Some(now);
                 // A new connection may reach another node than an ineligible one does.
+                let needs_reconnect = std::mem::take(&mut node.needs_reconnect);
                 let connection = (node.probe_connection.take())
+                    .filter(|_| !needs_reconnect)
                     .filter(|open| self.check_connection(index, &open.status).is_ok());
                 probes.push(Probe {
                     node: index,
@@ -377,6 +385,16 @@ impl Topology {
             .find_node(|node| names_primary(node) && node.probe_error.is_none())
             .or_else(|| self.find_node(names_primary))?;
         Some(self.find_or_add_node(&self.nodes[follower].status.primary_address.clone()))
+    }
+
+    /// Reconnects periodically during a search since `start_time`: an address may lead to the primary
+    /// by now, while its open connection leads to another node.
+    pub fn reconnect_if_due(&mut self, start_time: Instant, now: Instant) {
+        let last_time = (self.last_reconnect_time).map_or(start_time, |time| time.max(start_time));
+        if now >= last_time + RECONNECT_INTERVAL && self.get_confirmed_primary().is_none() {
+            self.last_reconnect_time = Some(now);
+            (self.nodes.iter_mut()).for_each(|node| node.needs_reconnect = true);
+        }
     }
 
     pub fn record_failed_write(&mut self, node: NodeIndex) {
@@ -616,6 +634,7 @@ impl Node {
             probe_start_time: None,
             is_probe_pending: false,
             probe_connection: None,
+            needs_reconnect: false,
             min_round_trip: None,
             has_failed_write: false,
             suspension_end: None,

@@ -21,6 +21,15 @@ pub(crate) struct Outcome<T> {
     pub is_ambiguous: bool,
 }
 
+/// Returns whether the connection leads to a node that takes no writes, although its address may
+/// lead to one that does.
+fn is_misdirected(error: &Error) -> bool {
+    matches!(
+        error.get_code(),
+        Some(ErrorCode::ReadOnly | ErrorCode::Loading | ErrorCode::Diverged)
+    )
+}
+
 impl Router {
     /// Sends `command` until it succeeds, fails permanently, or the retry timeout expires.
     pub async fn execute_on_primary(&self, command: &Command) -> Outcome<Value> {
@@ -29,7 +38,11 @@ impl Router {
                 .until_replaced(node, self.get_eligible_connection(node))
                 .await?;
             let reply = open.connection.execute_command(command);
-            self.wait_for_primary_reply(node, &open, reply).await
+            let result = self.wait_for_primary_reply(node, &open, reply).await;
+            if result.as_ref().is_err_and(is_misdirected) {
+                self.remove_connection(node, &open);
+            }
+            result
         })
         .await
     }

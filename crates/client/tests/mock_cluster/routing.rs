@@ -470,3 +470,22 @@ async fn last_commit_before_a_jump_needs_no_verification() {
     }
     assert_eq!(primary.get_requests().len(), 3);
 }
+
+#[tokio::test]
+async fn commits_reach_the_primary_to_which_their_only_address_has_moved() {
+    // An idle client finds the former primary by a probe, and a busy one by its commit.
+    for idle_time in [Duration::ZERO, Duration::from_millis(1100)] {
+        let script = [&[":4"][..], &["-READONLY"; 1000]].concat();
+        let former = MockNode::start("primary", &script).await;
+        let successor = MockNode::start("primary", &[":5"]).await;
+        let client = connect(&[&former], Duration::from_secs(30)).await;
+        assert_eq!(client.commit(&build_transaction()).await.unwrap(), 4);
+        former.set_info("role", "follower");
+        former.set_info("term", "2");
+        successor.set_info("term", "2");
+        successor.set_info("run_id", "2");
+        former.move_address(&successor);
+        tokio::time::sleep(idle_time).await;
+        assert_eq!(client.commit(&build_transaction()).await.unwrap(), 5);
+    }
+}

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use waybill_engine::{CommitBatch, Database, WriteRequest};
-use waybill_protocol::{Arguments, Command, Error, Hello, OwnedArguments, ReplyWriter};
+use waybill_protocol::{Arguments, Command, Error, ErrorCode, Hello, OwnedArguments, ReplyWriter};
 use waybill_replication::{AdminCommand, PromoteOptions};
 
 use self::compatibility::UnsupportedModes;
@@ -119,7 +119,15 @@ impl<'a> Session<'a> {
         match result {
             Ok(disposition) => Ok(disposition),
             Err(Failure::Request(error)) => {
-                self.reject(&error).await.map(|()| Disposition::Continue)
+                self.reject(&error).await?;
+                // A load balancer or a name can lead only a new connection to the new primary.
+                let is_demoted =
+                    error.code == ErrorCode::ReadOnly && self.context.has_accepted_writes();
+                Ok(if is_demoted {
+                    Disposition::Close
+                } else {
+                    Disposition::Continue
+                })
             }
             Err(Failure::Connection(error)) => Err(error),
         }

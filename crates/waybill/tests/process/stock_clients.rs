@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use crate::harness::{Node, Secrets, assert_contains, report_skip, run_command};
+use crate::harness::{Node, Secrets, assert_contains, report_skip, run_command, wait_until};
 
 /// Returns the first of `programs` that succeeds with `arguments`.
 fn find_program<'a>(programs: &[&'a str], arguments: &[&str]) -> Option<&'a str> {
@@ -88,4 +88,26 @@ fn valkey_cli_and_redis_py_use_tls_and_passwords() {
                   ssl_ca_certs=sys.argv[3], password='read-s3cret').execute_command('TABLE.LIST'))";
     let output = run_command(Command::new(python).args(["-c", script, host, port, &ca_file]));
     assert_contains(&output.expect_status(0).stdout, "b'INT'");
+}
+
+#[test]
+fn former_primary_closes_each_connection_that_sends_it_a_write() {
+    let former = Node::create_primary("");
+    let successor = Node::create_follower(&former.address);
+    let (mut writer, mut reader) = (former.connect(), former.connect());
+    writer.execute_for_number("COMMIT - PUT t a 0");
+    let mut other = successor.connect();
+    assert_contains(&other.execute("COMMIT - PUT t a 0"), "READONLY");
+    wait_until("the follower is promoted", || {
+        other.execute("CLUSTER.PROMOTE").starts_with('[')
+    });
+    former.wait_for_info("role", "follower");
+    former.wait_for_info("state", "serving");
+
+    // A client can reconnect before its load balancer has noticed the switchover.
+    for mut connection in [writer, former.connect()] {
+        assert_contains(&connection.execute("COMMIT - PUT t a 0"), "READONLY");
+        connection.assert_closed();
+    }
+    assert_eq!(reader.get_info("role"), "follower");
 }
