@@ -489,7 +489,9 @@ fn verify_and_status_refuse_nodes_of_two_databases() {
 
 #[test]
 fn tail_prints_what_commits_while_it_waits_for_a_silent_node() {
-    check_tail_beside_silent_node(&Node::create_primary(""), Duration::ZERO);
+    let (output, lsn) = run_tail_beside_silent_node(&Node::create_primary(""), Duration::ZERO);
+    let lines = output.parse_json_lines();
+    assert_eq!(Vec::from_iter(lines.iter().map(|line| &line["lsn"])), [lsn]);
 }
 
 /// Such a primary always reports some lag, so its first answer does not show that it is current.
@@ -498,11 +500,14 @@ fn tail_polls_a_synchronous_primary_while_it_waits_for_a_silent_node() {
     let primary = Node::create_primary("");
     let _voters = [(); 2].map(|()| Node::create_follower(&primary.address));
     primary.wait_for_info("sync_followers", "1");
-    check_tail_beside_silent_node(&primary, Duration::from_secs(2));
+    let (output, lsn) = run_tail_beside_silent_node(&primary, Duration::from_secs(2));
+    // With `--once`, the end can be that of a follower which does not have the commit yet.
+    let (_, cursor) = output.stderr.split_once("started at cursor ").unwrap();
+    assert!(cursor.trim().parse::<u64>().unwrap() < lsn, "{cursor}");
 }
 
-/// Commits `delay` after `tail` has begun to wait for a silent node.
-fn check_tail_beside_silent_node(primary: &Node, delay: Duration) {
+/// Commits `delay` after `tail` has begun to wait for a silent node. Returns that commit's LSN.
+fn run_tail_beside_silent_node(primary: &Node, delay: Duration) -> (Output, u64) {
     let silent = TcpListener::bind(generate_listen_address()).unwrap();
     let arguments = format!("--no-vote --advertise {}", silent.local_addr().unwrap());
     let _follower = Node::create_follower_on(Disk::create_plain(), &primary.address, &arguments);
@@ -518,8 +523,7 @@ fn check_tail_beside_silent_node(primary: &Node, delay: Duration) {
     let lsn = primary.connect().execute_for_number("COMMIT - PUT t a 0");
     drop((request, silent));
 
-    let lines = tail.join().unwrap().expect_status(0).parse_json_lines();
-    assert_eq!(Vec::from_iter(lines.iter().map(|line| &line["lsn"])), [lsn]);
+    (tail.join().unwrap().expect_status(0), lsn)
 }
 
 #[test]
