@@ -13,7 +13,7 @@ use waybill_protocol::{RequestParser, encode_request};
 use waybill_query::{Page, Plan, ReadSource, RowSink, WorkBudget};
 use waybill_store::{IoMode, ReadError};
 
-const PHRASES: &str = "PREFIX,FROM,BEFORE,WHERE n,WHERE s,COLUMNS,COLUMNS 1 s,REV,CURSOR,LIMIT,\
+const PHRASES: &str = "INDEX plain,INDEX unique,INDEX plain EQ 1,EQ 2,PREFIX,FROM,BEFORE,WHERE n,WHERE s,COLUMNS,COLUMNS 1 s,REV,CURSOR,LIMIT,\
     COUNT,EQ,NE,LT,GE,n,s,a,b,a/,0,1,2,-1,-9223372036854775808,18446744073709551615";
 
 static VIEW: LazyLock<Arc<View>> = LazyLock::new(|| {
@@ -23,6 +23,8 @@ static VIEW: LazyLock<Arc<View>> = LazyLock::new(|| {
     for command in [
         "TABLE.CREATE t n INT s TEXT",
         "COMMIT - PUT t a 2 n 1 s a PUT t a/1 2 n 1 s b PUT t a/2 1 n -1 PUT t b 1 s a PUT t c 0",
+        "INDEX.CREATE - t plain 2 s n",
+        "INDEX.CREATE - t unique 2 n s UNIQUE",
     ] {
         run_command(&database, &split_phrase(command));
     }

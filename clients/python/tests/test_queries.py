@@ -1,10 +1,10 @@
-"""`Find` and `Count` against a cluster."""
+"""`Find`, `Count` and indexes against a cluster."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import pytest
 
-from waybill import Client, Count, Find, ServerError, Table
+from waybill import Client, ConflictError, Count, Find, Index, ServerError, Table, Transaction
 
 EXAMINED_ROW_LIMIT = 100_000
 
@@ -63,3 +63,28 @@ def test_bad_arguments_name_their_cause(cluster):
             client.count(Find(parcels, where=[("grams", "EQ", 1.5)]))
         with pytest.raises(ValueError, match="limit=5"):
             client.count(Find(parcels, limit=5))
+
+
+def test_index_is_created_used_listed_and_dropped(cluster):
+    parcels = Table("indexed_parcels", Parcel)
+    with Client(cluster.addresses) as client:
+        client.create_table(parcels)
+        rows = {"a": Parcel(10, "AMS"), "b": Parcel(9, "AMS"), "c": Parcel(9, "BER")}
+        client.commit_many(Transaction().put(parcels, key, row) for key, row in rows.items())
+        client.create_index(parcels, "by_depot", "depot", "grams", unique=True)
+
+        in_amsterdam = Find(parcels, index="by_depot", equal=["AMS"])
+        assert [row.key for row in client.find(in_amsterdam)] == [b"b", b"a"]
+        assert client.count(replace(in_amsterdam, start_at=10)) == 1
+        with pytest.raises(TypeError, match="equal is a list"):
+            client.find(replace(in_amsterdam, equal="AMS"))
+        with pytest.raises(ConflictError, match='the row "c" has the same values'):
+            client.commit(Transaction().update(parcels, "b", depot="BER"))
+        with pytest.raises(ServerError, match='has failed: key="c": the row "b"'):
+            client.create_index(parcels, "by_grams", "grams", unique=True)
+
+        ready, failed = client.list_indexes(parcels)
+        assert ready == Index(parcels.name, "by_depot", ("depot", "grams"), True, "ready", 3, None)
+        assert failed.state == "failed"
+        client.drop_index(parcels, "by_grams")
+        assert client.list_indexes(parcels) == [ready]

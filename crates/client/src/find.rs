@@ -35,7 +35,18 @@ impl Find {
         }
     }
 
-    /// Selects only keys that start with `prefix`.
+    /// Selects the rows whose first columns in `index` have `equal_values`, in the order of that index.
+    /// The prefix and the bounds then apply to its next column, or to the key after its last one.
+    pub fn with_index(mut self, index: &str, equal_values: &[ColumnValue]) -> Self {
+        let arguments = self.arguments.add("INDEX").add(index);
+        arguments.add("EQ").add_integer(equal_values.len());
+        for &value in equal_values {
+            arguments.add_value(value);
+        }
+        self
+    }
+
+    /// Selects only keys, or indexed values, that start with `prefix`.
     pub fn with_prefix(mut self, prefix: impl AsRef<[u8]>) -> Self {
         self.arguments.add("PREFIX").add(prefix);
         self

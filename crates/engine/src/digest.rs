@@ -9,10 +9,12 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::format::row::append_column;
 use crate::format::{append_bytes, append_varint};
+use crate::index::IndexCheck;
 use crate::{Table, View};
 
 /// Hashes the definition of every table, and the key, version and column values of every row. It reads
-/// all data, so its result depends on what is stored and not on what was applied.
+/// all data, so its result depends on what is stored and not on what was applied. Fails as corruption if
+/// a ready index differs from its table.
 pub fn compute_digest(view: &View) -> Result<u128, StorageError> {
     Ok(compute_cancellable_digest(view, || false)?.expect("the digest is never cancelled"))
 }
@@ -26,12 +28,14 @@ pub fn compute_cancellable_digest(
     let (mut hasher, mut buffer) = (Xxh3::new(), Vec::new());
     for table in view.get_schema().list_tables() {
         append_logical_table(&mut buffer, table);
+        let mut index_check = IndexCheck::new(table);
         view.scan(
             table.id,
             ScanOptions::ALL,
             IoMode::Blocking,
             |key, version, value| {
                 append_logical_row(&mut buffer, table, key, version, value);
+                index_check.add_row(key, value);
                 if buffer.len() >= BUFFER_BYTES {
                     hasher.update(&buffer);
                     buffer.clear();
@@ -43,6 +47,7 @@ pub fn compute_cancellable_digest(
             },
         )
         .map_err(ReadError::into_storage_error)?;
+        index_check.compare_entries(view, &is_cancelled)?;
         if is_cancelled() {
             return Ok(None);
         }
@@ -67,6 +72,13 @@ fn append_logical_table(output: &mut Vec<u8>, table: &Table) {
     }
     // No name is empty.
     append_bytes(output, &[]);
+    for index in &table.indexes {
+        // No row has version 0, and no table that follows has an empty name.
+        output.extend_from_slice(&[0, 0, index.is_unique.into()]);
+        append_bytes(output, index.name.as_bytes());
+        append_varint(output, index.column_ids.len() as u64);
+        (index.column_ids.iter()).for_each(|&id| append_varint(output, id as u64));
+    }
 }
 
 /// Appends what a read of the stored `row` of `table` returns. The stored bytes also depend on how

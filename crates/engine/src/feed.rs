@@ -189,7 +189,7 @@ impl<'a> PageReader<'a> {
         records: &[u8],
         resume_at: Option<(Lsn, usize)>,
     ) -> Progress {
-        if header.is_rejection() {
+        if header.is_rejection() || header.is_maintenance {
             return Ok(Continue(()));
         }
         let first_lsn = header.get_first_lsn(commit_lsn);
@@ -299,7 +299,11 @@ impl<'a> PageReader<'a> {
                 from,
                 before,
             },
+            Record::IndexEntry { .. } => return Ok(()),
             Record::Schema(ref change) => match &**change {
+                SchemaChange::CreateIndex(..)
+                | SchemaChange::DropIndex(..)
+                | SchemaChange::SetIndexStatus(..) => return Ok(()),
                 SchemaChange::CreateTable(_, definition, _) => Change::CreateTable(definition),
                 SchemaChange::SetLogMode(..) | SchemaChange::RaiseVersion(_) => return Ok(()),
                 SchemaChange::AddColumn(id, column) => {

@@ -23,6 +23,7 @@ mod exhausted_disk;
 mod feed;
 mod feed_cache;
 mod format;
+mod index;
 mod leadership;
 mod log_damage;
 mod log_retention;
@@ -43,15 +44,22 @@ mod write_load;
 pub use catalog::{Catalog, ColumnId, Table};
 pub use clock::{Clock, SystemClock};
 pub use commit::{
-    ClientId, CommitBatch, CompletionQueue, ImportPart, Outcome, PendingOutcomes, WriteRequest,
+    ClientId, CommitBatch, CompletionQueue, ImportPart, IndexWork, Outcome, PendingOutcomes,
+    WriteRequest,
 };
 pub use database::{CheckpointPin, Database};
 pub use digest::{compute_cancellable_digest, compute_digest};
 pub use disk_space::{DiskLevel, create_reserve_file, release_reserve_file};
 pub use feed::{Change, FeedSink};
-pub use format::inspect::{get_commit_time, get_commit_uptime_ms, get_epoch_id, get_epoch_term};
+pub use format::inspect::{
+    get_commit_time, get_commit_uptime_ms, get_epoch_id, get_epoch_term, is_maintenance_commit,
+};
 pub use format::patch::decode_patch;
 pub use format::row::{Value, append_column, decode_row, get_column};
+pub use index::{
+    Accuracy, EntryBatch, Index, IndexEntry, IndexState, IndexStatus, append_indexed_prefix,
+    append_indexed_value,
+};
 pub use leadership::EpochStart;
 pub use membership::{LoggedMembership, Membership, NodeId, Peer, ProcessId};
 pub use memory_plan::MemoryPlan;

@@ -38,6 +38,8 @@ pub struct DatabaseOptions {
     pub import_timeout: Duration,
     /// An import is aborted once the log has grown by this much since it began.
     pub import_log_limit_bytes: u64,
+    /// The rows or entries of one step of the build or the sweep of an index.
+    pub index_step_row_count: usize,
     /// The pause between two passes of the scrub.
     pub scrub_interval: Duration,
     /// The scrub reads fast enough for a pass to take at most this long.
@@ -62,6 +64,7 @@ impl Default for DatabaseOptions {
             commit_id_retention: Duration::from_secs(600),
             import_timeout: Duration::from_secs(60),
             import_log_limit_bytes: 32 << 30,
+            index_step_row_count: 1024,
             scrub_interval: Duration::from_secs(600),
             scrub_period: Duration::from_secs(48 * 3600),
             log: LogOptions::default(),

@@ -35,11 +35,13 @@ pub enum Stage {
     MaintainIds,
     /// Verifies stored files.
     Scrub,
+    /// Builds indexes, and sweeps their stale entries.
+    MaintainIndexes,
 }
 
 impl Stage {
     /// All stages, in the order in which a write passes them.
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Sequence,
         Self::Load,
         Self::Write,
@@ -53,6 +55,7 @@ impl Stage {
         Self::Maintain,
         Self::MaintainIds,
         Self::Scrub,
+        Self::MaintainIndexes,
     ];
 }
 
@@ -174,6 +177,7 @@ impl Database {
             }
             Stage::Maintain => report(self.run_maintenance(), &[]),
             Stage::MaintainIds => report(self.run_id_maintenance(), &[]),
+            Stage::MaintainIndexes => report(self.run_index_maintenance(), &[]),
             Stage::Scrub => report(self.run_scrub(), &[]),
         };
         self.wake_stalled_apply();

@@ -63,6 +63,9 @@ pub enum Command<'a> {
         table: Option<&'a [u8]>,
     },
     ListTableSizes,
+    ListIndexes {
+        table: Option<&'a [u8]>,
+    },
     BeginImport,
     AddImportPart {
         import_id: u64,
@@ -177,6 +180,9 @@ impl<'a> Command<'a> {
             CommandKind::ListTables => Self::ListTables {
                 table: arguments.next(),
             },
+            CommandKind::ListIndexes => Self::ListIndexes {
+                table: arguments.next(),
+            },
             CommandKind::ListTableSizes => Self::ListTableSizes,
             CommandKind::BeginImport => Self::BeginImport,
             CommandKind::AbortImport => Self::AbortImport {
@@ -273,6 +279,7 @@ impl<'a> Arguments<'a> {
             b"IMPORT.PART" => CommandKind::AddImportPart,
             b"COMMIT.RESOLVE" => CommandKind::ResolveCommit,
             b"TABLE.LIST" => CommandKind::ListTables,
+            b"INDEX.LIST" => CommandKind::ListIndexes,
             b"TABLE.STATS" => CommandKind::ListTableSizes,
             b"IMPORT.BEGIN" => CommandKind::BeginImport,
             b"IMPORT.ABORT" => CommandKind::AbortImport,

@@ -1,6 +1,6 @@
 //! The grammar of `FIND`.
 
-use crate::limits::{MAX_COLUMN_COUNT, MAX_CONDITION_COUNT};
+use crate::limits::{MAX_COLUMN_COUNT, MAX_CONDITION_COUNT, MAX_INDEXED_COLUMN_COUNT};
 use crate::{Arguments, Condition, Error};
 
 /// A `FIND`, with names and values as the client sent them. `docs/queries.md` gives the semantics.
@@ -8,6 +8,10 @@ use crate::{Arguments, Condition, Error};
 pub struct Find<'a> {
     /// The table name.
     pub table: &'a [u8],
+    /// The name of the index to read.
+    pub index: Option<&'a [u8]>,
+    /// The values of the first columns of that index.
+    pub equal_values: Vec<&'a [u8]>,
     /// The argument of `PREFIX`.
     pub prefix: Option<&'a [u8]>,
     /// The inclusive lower bound.
@@ -35,6 +39,15 @@ impl<'a> Arguments<'a> {
         loop {
             let keyword = self.take_keyword("LIMIT or COUNT, which ends a FIND")?;
             let is_repeated = match keyword.as_bytes() {
+                b"INDEX" => {
+                    let is_repeated = find.index.replace(self.take_bytes("INDEX")?).is_some();
+                    if self.take_if_keyword("EQ") {
+                        find.equal_values =
+                            self.take_list("the count of EQ values", MAX_INDEXED_COLUMN_COUNT)?;
+                    }
+                    is_repeated
+                }
+                b"EQ" => return Err(keyword.reject("EQ only directly after INDEX index")),
                 b"PREFIX" => find.prefix.replace(self.take_key("PREFIX")?).is_some(),
                 b"FROM" => find.from.replace(self.take_key("FROM")?).is_some(),
                 b"BEFORE" => find.before.replace(self.take_key("BEFORE")?).is_some(),
@@ -63,7 +76,7 @@ impl<'a> Arguments<'a> {
                 b"COUNT" => return Ok(find),
                 _ => {
                     return Err(keyword.reject(
-                        "PREFIX, FROM, BEFORE, WHERE, COLUMNS, REV, CURSOR, LIMIT or COUNT",
+                        "INDEX, PREFIX, FROM, BEFORE, WHERE, COLUMNS, REV, CURSOR, LIMIT or COUNT",
                     ));
                 }
             };

@@ -30,3 +30,11 @@ pub const MAX_MERGED_VALUE_BYTES: usize = 8 << 10;
 pub const MAX_TABLE_COUNT: usize = 4096;
 /// Maximum number of digits after the decimal point of a `DECIMAL`.
 pub const MAX_DECIMAL_SCALE: u8 = 18;
+/// Maximum number of indexes of a table.
+pub const MAX_INDEX_COUNT: usize = 16;
+/// Maximum number of indexes of a database.
+pub const MAX_TOTAL_INDEX_COUNT: usize = 1024;
+/// Maximum number of columns of an index.
+pub const MAX_INDEXED_COLUMN_COUNT: usize = 8;
+/// Maximum encoded length of the index entries of one commit, or of one part of an import.
+pub const MAX_INDEX_ENTRY_BYTES: usize = 32 << 20;

@@ -53,7 +53,7 @@ pub enum Query<'a> {
 }
 
 /// The keys from `lower` up to, but excluding, `upper`.
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct KeyRange<'a> {
     /// The inclusive lower bound.
     pub lower: Cow<'a, [u8]>,
@@ -67,6 +67,11 @@ impl<'a> KeyRange<'a> {
         self.upper
             .as_ref()
             .is_some_and(|upper| *upper <= self.lower)
+    }
+
+    /// Returns whether `key` is in the range.
+    pub fn contains_key(&self, key: &[u8]) -> bool {
+        *self.lower <= *key && self.upper.as_ref().is_none_or(|upper| *key < **upper)
     }
 
     /// Removes the keys below `lower`.
@@ -146,7 +151,7 @@ impl<'a> Arguments<'a> {
                 Err(keyword.reject("the options of READ before its first query"))
             }
             b"REV" => Err(keyword.reject("LIMIT as the last option of a SCAN")),
-            b"WHERE" | b"COLUMNS" | b"CURSOR" => {
+            b"INDEX" | b"WHERE" | b"COLUMNS" | b"CURSOR" => {
                 Err(keyword.reject("LIMIT or COUNT as the last option of a FIND"))
             }
             _ => Err(keyword.reject("GET, SCAN, FIND or SCHEMA")),
@@ -212,7 +217,7 @@ mod tests {
                 "After" => key > *bound,
                 _ => key < *bound,
             });
-            prop_assert_eq!(*range.lower <= *key && range.upper.is_none_or(|upper| *key < *upper), expected);
+            prop_assert_eq!(range.contains_key(&key), expected);
         }
     }
 }

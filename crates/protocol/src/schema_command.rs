@@ -2,7 +2,9 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Arguments, Column, CommandKind, Error, ExpiryBound, LogMode, TableDefinition};
+use crate::{
+    Arguments, Column, CommandKind, Error, ExpiryBound, IndexDefinition, LogMode, TableDefinition,
+};
 
 /// Precedes the version in the `CONFLICT` of a command whose `VERSION` is outdated.
 pub const SCHEMA_VERSION_FIELD: &str = "schema_version=";
@@ -33,6 +35,15 @@ pub enum SchemaAction {
     SetLogMode(LogMode),
     DropTable,
     ExpireRows(ExpiryBound),
+    CreateIndex(IndexDefinition),
+    DropIndex(Vec<u8>),
+}
+
+impl SchemaAction {
+    /// Returns whether the action drops a table or an index.
+    pub fn is_drop(&self) -> bool {
+        matches!(self, Self::DropTable | Self::DropIndex(_))
+    }
 }
 
 /// `name` is in upper case.
@@ -40,7 +51,8 @@ pub(crate) fn classify_schema_command(name: &[u8]) -> Option<CommandKind> {
     match name {
         b"TABLE.CREATE" | b"TABLE.ADDCOLUMN" | b"TABLE.SETLOG" | b"TABLE.GUARD"
         | b"TABLE.EXPIRE" => Some(CommandKind::ChangeSchema),
-        b"TABLE.DROP" => Some(CommandKind::DropSchemaObject),
+        b"INDEX.CREATE" => Some(CommandKind::ChangeSchema),
+        b"TABLE.DROP" | b"INDEX.DROP" => Some(CommandKind::DropSchemaObject),
         _ => None,
     }
 }
@@ -52,6 +64,8 @@ fn count_required_arguments(name: &[u8]) -> Option<usize> {
         b"TABLE.DROP" => Some(1),
         b"TABLE.GUARD" => Some(2),
         b"TABLE.EXPIRE" => Some(3),
+        b"INDEX.CREATE" => Some(4),
+        b"INDEX.DROP" => Some(2),
         _ => None,
     }
 }
@@ -118,6 +132,11 @@ impl Arguments<'_> {
             b"TABLE.SETLOG" => SchemaAction::SetLogMode(self.take_log_mode()?),
             b"TABLE.DROP" => SchemaAction::DropTable,
             b"TABLE.EXPIRE" => SchemaAction::ExpireRows(self.take_expiry_bound()?),
+            b"INDEX.CREATE" => SchemaAction::CreateIndex(self.take_index_definition()?),
+            b"INDEX.DROP" => SchemaAction::DropIndex(
+                self.take_bytes("index; INDEX.DROP takes an id, or -, a table and an index")?
+                    .into(),
+            ),
             _ => unreachable!("the command is classified"),
         })
     }

@@ -1,23 +1,31 @@
 //! Runs `FIND`: one page of the rows in a range that satisfy conditions.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
-use waybill_engine::{Catalog, Table};
+use waybill_engine::{Accuracy, Catalog, EntryBatch, Index, Table};
 use waybill_protocol::{Error, Find, KeyRange};
+use waybill_store::{IoMode, LOOKUP_BATCH_LENGTH, ReadError, Row};
 
 use crate::cursor::KeyOrder;
 use crate::plan::create_scan_options;
+use crate::ranges::{IndexRange, bind_index_range, bind_key_range};
 use crate::selection::Selection;
 use crate::{ReadSource, RowSink, WorkBudget};
 
 /// The work of passing one key in a scan, beyond that of its bytes.
 const STEP_WORK_BYTES: usize = 128;
+/// The work of looking up the row of an entry.
+const LOOKUP_WORK_BYTES: usize = 1024;
+/// The entries between two seeks in an index. The disk reads of their rows overlap.
+const MAX_BATCH_ENTRY_COUNT: usize = 512;
 
 /// Finds or counts rows within a [`WorkBudget`].
 pub struct FindPlan<'a> {
     table: &'a Table,
-    /// The keys that remain after the cursor.
+    index: Option<&'a Index>,
+    /// The keys of the table, or else of the index, that remain after the cursor.
     range: KeyRange<'a>,
+    row_keys: Option<KeyRange<'a>>,
     order: KeyOrder,
     selection: Selection<'a>,
     /// The maximum row count, or `None` if the rows are only counted.
@@ -36,15 +44,17 @@ pub struct Page {
 impl<'a> FindPlan<'a> {
     pub(crate) fn bind_query(catalog: &'a Catalog, find: &Find<'a>) -> Result<Self, Error> {
         let table = catalog.find_table(find.table)?;
-        let mut range = KeyRange::default();
-        find.prefix
-            .inspect(|prefix| range.restrict_to_prefix((*prefix).into()));
-        find.from
-            .inspect(|from| range.restrict_lower((*from).into()));
-        find.before
-            .inspect(|before| range.restrict_upper((*before).into()));
+        let selection = Selection::bind_query(table, find)?;
+        let index = find.index.map(|name| table.find_index(name)).transpose()?;
+        let (mut range, row_keys) = match index {
+            Some(index) => {
+                let IndexRange { entries, row_keys } = bind_index_range(table, index, find)?;
+                (entries, row_keys)
+            }
+            None => (bind_key_range(find, &[])?, None),
+        };
         let order = KeyOrder {
-            source: table.id,
+            source: index.map_or(table.id, |index| index.id),
             is_reverse: find.is_reverse,
         };
         if let Some(cursor) = find.cursor {
@@ -52,9 +62,11 @@ impl<'a> FindPlan<'a> {
         }
         Ok(Self {
             table,
+            index,
             range,
+            row_keys,
             order,
-            selection: Selection::bind_query(table, find)?,
+            selection,
             limit: find.limit.map(|limit| limit as usize),
         })
     }
@@ -66,51 +78,168 @@ impl<'a> FindPlan<'a> {
     /// Passes the rows of one page to `sink`, unless they are only counted.
     pub fn read_page<S: RowSink>(
         &self,
-        ReadSource { view, io_mode }: ReadSource<'_>,
+        source: ReadSource<'_>,
         budget: WorkBudget,
         sink: &mut S,
     ) -> Result<Page, S::Error> {
         let mut builder = PageBuilder {
             plan: self,
+            source,
             budget,
             sink,
             page: Page::default(),
             buffer: Vec::new(),
         };
-        // The limit of a scan also sizes its disk reads.
-        let limit = (self.limit.filter(|_| !self.selection.has_conditions())).unwrap_or(usize::MAX);
-        let Some(scan) = create_scan_options(&self.range, self.order.is_reverse, limit) else {
-            return Ok(builder.page);
-        };
-        let mut result = Ok(());
-        view.scan(self.table.id, scan, io_mode, |key, version, row| {
-            result = builder.examine_row(key, version, row);
-            // A scan that ends by its own limit can enter the row cache.
-            match result.is_err()
-                || (builder.end_page_if_full(key) && builder.page.row_count < limit)
-            {
-                true => ControlFlow::Break(()),
-                false => ControlFlow::Continue(()),
-            }
-        })?;
-        result.map(|()| builder.page)
+        match self.index.filter(|index| self.needs_rows(index)) {
+            Some(index) => builder.look_up_entries(index)?,
+            None => builder.scan_range()?,
+        }
+        Ok(builder.page)
+    }
+
+    /// Returns `false` if the result is the number of entries.
+    fn needs_rows(&self, index: &Index) -> bool {
+        self.limit.is_some()
+            || self.selection.has_conditions()
+            || self.row_keys.is_some()
+            || index.status.accuracy != Accuracy::Exact
+    }
+
+    /// Returns the number of keys that the page needs if none is stale. It sizes the disk reads.
+    fn estimate_key_count(&self) -> usize {
+        (self.limit.filter(|_| !self.selection.has_conditions())).unwrap_or(usize::MAX)
     }
 }
 
 struct PageBuilder<'a, S> {
     plan: &'a FindPlan<'a>,
+    source: ReadSource<'a>,
     budget: WorkBudget,
     sink: &'a mut S,
     page: Page,
     buffer: Vec<u8>,
 }
 
-impl<S: RowSink> PageBuilder<'_, S> {
+impl<'a, S: RowSink> PageBuilder<'a, S> {
+    /// Examines the rows of the table, or counts the entries of the index.
+    fn scan_range(&mut self) -> Result<(), S::Error> {
+        let (FindPlan { range, order, .. }, limit) = (self.plan, self.plan.estimate_key_count());
+        let Some(scan) = create_scan_options(range, order.is_reverse, limit) else {
+            return Ok(());
+        };
+        let (ReadSource { view, io_mode }, mut result) = (self.source, Ok(()));
+        view.scan(order.source, scan, io_mode, |key, version, row| {
+            result = (self.charge_work(STEP_WORK_BYTES, key.len() + row.len()))
+                .and_then(|()| self.add_row_if_selected(key, version, row));
+            // A scan that ends by its own limit can enter the row cache.
+            match result.is_err() || (self.end_page_if_full(key) && self.page.row_count < limit) {
+                true => ControlFlow::Break(()),
+                false => ControlFlow::Continue(()),
+            }
+        })?;
+        result
+    }
+
+    fn look_up_entries(&mut self, index: &Index) -> Result<(), S::Error> {
+        let (plan, ReadSource { view, io_mode }) = (self.plan, self.source);
+        let (mut range, mut batch) = (plan.range.clone(), EntryBatch::default());
+        let mut entry_count = plan.estimate_key_count().min(MAX_BATCH_ENTRY_COUNT);
+        if plan.selection.has_conditions() {
+            entry_count = LOOKUP_BATCH_LENGTH;
+        }
+        while let Some(scan) = create_scan_options(&range, plan.order.is_reverse, entry_count) {
+            let has_more = batch.load_entries(view, (plan.table, index), scan, io_mode)?;
+            if self.examine_batch(index, &batch)?.is_break() || !has_more {
+                break;
+            }
+            range.continue_after(
+                batch.get_entry_key(batch.get_entry_count() - 1),
+                plan.order.is_reverse,
+            );
+            entry_count = (2 * entry_count).min(MAX_BATCH_ENTRY_COUNT);
+        }
+        Ok(())
+    }
+
+    /// Breaks once the page is full.
+    fn examine_batch(
+        &mut self,
+        index: &Index,
+        batch: &EntryBatch,
+    ) -> Result<ControlFlow<()>, S::Error> {
+        let (ReadSource { view, io_mode }, end) = (self.source, batch.get_entry_count());
+        let mut has_missed = false;
+        for start in (0..end).step_by(LOOKUP_BATCH_LENGTH) {
+            let rows = self.get_rows(batch, start..end, IoMode::CacheOnly);
+            for (position, mut row) in (start..).zip(rows) {
+                let (entry_key, row_key) =
+                    (batch.get_entry_key(position), batch.get_row_key(position));
+                if matches!(row, Err(ReadError::WouldBlock)) {
+                    if !std::mem::replace(&mut has_missed, true) {
+                        self.start_disk_reads(batch, position);
+                    }
+                    // Rows from the disk can be large, so they are loaded one at a time.
+                    if io_mode == IoMode::Blocking {
+                        row = view.get(self.plan.table.id, row_key, io_mode);
+                    }
+                }
+                let row = row?;
+                let value = row.as_ref().map_or(&[][..], Row::get_value);
+                self.charge_work(LOOKUP_WORK_BYTES, entry_key.len() + value.len())?;
+                if let Some(row) = &row
+                    && index.is_entry_of_row(entry_key, row_key, value, &mut self.buffer)
+                    && (self.plan.row_keys.as_ref()).is_none_or(|keys| keys.contains_key(row_key))
+                {
+                    self.add_row_if_selected(row_key, row.get_version(), value)?;
+                }
+                if self.end_page_if_full(entry_key) {
+                    return Ok(ControlFlow::Break(()));
+                }
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    /// Looks up the rows of the first [`LOOKUP_BATCH_LENGTH`] of `positions`.
+    fn get_rows(
+        &self,
+        batch: &EntryBatch,
+        positions: Range<usize>,
+        io_mode: IoMode,
+    ) -> Vec<Result<Option<Row<'a>>, ReadError>> {
+        let positions = positions.take(LOOKUP_BATCH_LENGTH);
+        let keys = positions.map(|position| (self.plan.table.id, batch.get_row_key(position)));
+        self.source.view.get_many(keys, io_mode)
+    }
+
+    /// Provokes the misses of the rows from `position` on, so that their disk reads overlap.
+    #[cold]
+    fn start_disk_reads(&self, batch: &EntryBatch, position: usize) {
+        let io_mode = match self.source.io_mode {
+            IoMode::Blocking => IoMode::ReadAhead,
+            io_mode => io_mode,
+        };
+        let end = batch.get_entry_count();
+        for start in (position..end).step_by(LOOKUP_BATCH_LENGTH) {
+            // An error recurs when the row is examined.
+            self.get_rows(batch, start..end, io_mode);
+        }
+    }
+
     #[inline]
-    fn examine_row(&mut self, key: &[u8], version: u64, row: &[u8]) -> Result<(), S::Error> {
-        let (selection, length) = (&self.plan.selection, key.len() + row.len());
+    fn charge_work(&mut self, fixed_work_bytes: usize, length: usize) -> Result<(), S::Error> {
         self.budget.charge_examined_row(length);
-        self.sink.record_work(STEP_WORK_BYTES + length)?;
+        self.sink.record_work(fixed_work_bytes + length)
+    }
+
+    #[inline]
+    fn add_row_if_selected(
+        &mut self,
+        key: &[u8],
+        version: u64,
+        row: &[u8],
+    ) -> Result<(), S::Error> {
+        let selection = &self.plan.selection;
         if !selection.accepts_row(row) {
             return Ok(());
         }

@@ -7,6 +7,7 @@ mod budget;
 mod cursor;
 mod find;
 mod plan;
+mod ranges;
 mod selection;
 
 pub use budget::WorkBudget;

@@ -33,6 +33,12 @@ const COMMANDS: &[(&str, &str)] = &[
         "[table]: lists the tables, or that one, and their columns",
     ),
     (
+        "index.create",
+        "id table index n column ... [UNIQUE]: creates an index, which builds in the background",
+    ),
+    ("index.drop", "id table index: drops an index"),
+    ("index.list", "[table]: lists the indexes and their states"),
+    (
         "commit",
         "id [AFTER lsn] operation ...: applies the operations atomically and returns the commit LSN",
     ),

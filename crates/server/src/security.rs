@@ -81,6 +81,7 @@ impl Role {
             CommandKind::Read
             | CommandKind::ReadFeed
             | CommandKind::ListTables
+            | CommandKind::ListIndexes
             | CommandKind::ListTableSizes
             | CommandKind::OpenSnapshot
             | CommandKind::CloseSnapshot

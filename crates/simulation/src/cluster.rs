@@ -9,7 +9,7 @@ use waybill_engine::{Database, LoggedMembership, compute_digest};
 use waybill_replication::State;
 
 use crate::node::Machine;
-use crate::reads::check_whole_view;
+use crate::reads::{are_indexes_settled, check_whole_view};
 use crate::violation::{ensure, violation};
 use crate::voter_history::VoterHistory;
 use crate::waits::{Declarations, Waits};
@@ -183,6 +183,7 @@ impl Cluster {
                         && cluster.get_database(index).is_some_and(|database| {
                             database.get_appended_position() == last
                                 && database.get_applied_lsn() == last.lsn
+                                && are_indexes_settled(&database.get_view())
                         })
                 })
         })

@@ -21,6 +21,8 @@ enum Mode {
     Random,
     /// As `random`, with updates, merging imports and expiries of few large rows.
     Operands,
+    /// As `random` or `failover`, with indexes and `FIND`s.
+    Indexes,
     /// As `random`, with synchronous followers, promotions, membership changes and lost primaries.
     Failover,
     /// As `failover`, under light load, with faults and backups just after changes of role or state.
@@ -74,38 +76,42 @@ fn run_simulations(options: &Options) -> Result<Counters, Failure> {
     match options.mode {
         Mode::DiskFaults => run_sweeps(sweep_disk_faults),
         Mode::BitFlips => run_sweeps(sweep_bit_flips),
-        Mode::Random | Mode::Operands | Mode::Failover | Mode::Transitions | Mode::OldDisks => {
-            run_cases(seeds, thread_count, |seed| {
-                let settings = match options.mode {
-                    Mode::Operands => Settings::from_seed_with_operands(seed),
-                    Mode::Failover => Settings::from_seed_with_failover(seed),
-                    Mode::Transitions => Settings::from_seed_with_transitions(seed),
-                    Mode::OldDisks => Settings::from_seed_with_old_disks(seed),
-                    _ => Settings::from_seed(seed),
-                };
-                let settings = Settings {
-                    prints_trace: options.trace,
-                    ..settings
-                };
-                if options.trace {
-                    println!("{settings:?}");
+        Mode::Random
+        | Mode::Operands
+        | Mode::Indexes
+        | Mode::Failover
+        | Mode::Transitions
+        | Mode::OldDisks => run_cases(seeds, thread_count, |seed| {
+            let settings = match options.mode {
+                Mode::Operands => Settings::from_seed_with_operands(seed),
+                Mode::Indexes => Settings::from_seed_with_indexes(seed),
+                Mode::Failover => Settings::from_seed_with_failover(seed),
+                Mode::Transitions => Settings::from_seed_with_transitions(seed),
+                Mode::OldDisks => Settings::from_seed_with_old_disks(seed),
+                _ => Settings::from_seed(seed),
+            };
+            let settings = Settings {
+                prints_trace: options.trace,
+                ..settings
+            };
+            if options.trace {
+                println!("{settings:?}");
+            }
+            let run_case = if options.twice {
+                run_seed_twice
+            } else {
+                run_seed
+            };
+            match run_case(settings) {
+                Err(violation) if options.keep_going => {
+                    eprintln!("case {seed}: {violation}");
+                    let mut counters = Counters::default();
+                    counters.add(VIOLATIONS, 1);
+                    Ok(counters)
                 }
-                let run_case = if options.twice {
-                    run_seed_twice
-                } else {
-                    run_seed
-                };
-                match run_case(settings) {
-                    Err(violation) if options.keep_going => {
-                        eprintln!("case {seed}: {violation}");
-                        let mut counters = Counters::default();
-                        counters.add(VIOLATIONS, 1);
-                        Ok(counters)
-                    }
-                    result => result.map(|report| report.counters),
-                }
-            })
-        }
+                result => result.map(|report| report.counters),
+            }
+        }),
     }
 }
 

@@ -1,5 +1,7 @@
 //! Compares a node's views with the model.
 
+mod finds;
+
 use std::ops::{Bound, ControlFlow};
 
 use rand::Rng;
@@ -9,6 +11,7 @@ use waybill_store::{IoMode, ReadError, ScanOptions};
 use waybill_vfs::StorageError;
 use waybill_wal::Lsn;
 
+pub use self::finds::{are_indexes_settled, check_random_find};
 use crate::model::Model;
 use crate::model::request::Value;
 use crate::model::state::{self, Row, State};
@@ -33,6 +36,7 @@ pub enum ReadFailure {
 pub fn check_whole_view(view: &View, model: &Model) -> Result<(), ReadFailure> {
     for reader in list_readers(view, model)? {
         reader.check_scan("", None, false, usize::MAX)?;
+        reader.check_indexes(model)?;
     }
     Ok(())
 }

@@ -60,6 +60,8 @@ pub struct Settings {
     pub has_old_disks: bool,
     /// Whether the requests are mostly updates, merging imports and expiries of one table.
     pub targets_operands: bool,
+    /// Whether the requests create indexes, and the reads use them.
+    pub has_indexes: bool,
     /// Whether each event is printed to standard output.
     pub prints_trace: bool,
 }
@@ -82,6 +84,7 @@ impl Settings {
             follower_checkpoint_scale: DatabaseOptions::default().follower_checkpoint_scale,
             descriptor_limit: DatabaseOptions::default().descriptor_limit,
             insert_thread_count: 1,
+            index_step_row_count: 1 << (seed % 7),
             disk_reserve_bytes: choose_size(1 << 10..256 << 10),
             commit_id_retention: Duration::from_millis(choose_size(200..60_000)),
             import_timeout: Duration::from_millis(choose_size(50..5_000)),
@@ -118,6 +121,7 @@ impl Settings {
             targets_transitions: false,
             has_old_disks: false,
             targets_operands: false,
+            has_indexes: false,
             prints_trace: false,
         };
         // A few runs have files of several megabytes, which a seed sends in several chunks.
@@ -147,6 +151,16 @@ impl Settings {
             fault_interval_steps: 4000,
             fault_count: 6,
             targets_operands: true,
+            ..settings
+        }
+    }
+
+    /// Derives the settings of a run with indexes. Half of them have failover.
+    pub fn from_seed_with_indexes(seed: u64) -> Self {
+        let settings = [Self::from_seed, Self::from_seed_with_failover][seed as usize % 2](seed);
+        Self {
+            key_count: settings.key_count.min(96),
+            has_indexes: true,
             ..settings
         }
     }

@@ -86,6 +86,24 @@ fn operands_between_expiries_violate_no_check() {
 }
 
 #[test]
+fn indexes_violate_no_check() {
+    let expected_events = [
+        "commits of an import",
+        "commits that maintain an index",
+        "finds by key",
+        "finds in a building index",
+        "finds in a failed index",
+        "finds in a unique index",
+        "finds in a waiting index",
+        "finds in an exact index",
+        "finds in an index with stale entries",
+        "re-seeds completed before a crash",
+        "terms with a primary",
+    ];
+    check_seeds(0..30, Settings::from_seed_with_indexes, &expected_events);
+}
+
+#[test]
 fn failovers_violate_no_check() {
     let expected_events = [
         "address changes",

@@ -29,6 +29,7 @@ from waybill.feed import (
 )
 from waybill.find import Count, CountPage, Find, Page
 from waybill.imports import Import
+from waybill.indexes import Index
 from waybill.query import Get, Query, ReadReply, Scan
 from waybill.snapshot import Snapshot
 from waybill.table import Key, Row, Table
@@ -55,6 +56,7 @@ __all__ = [
     "Find",
     "Get",
     "Import",
+    "Index",
     "IneligibleNodeError",
     "Key",
     "Merge",

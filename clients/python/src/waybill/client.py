@@ -13,6 +13,7 @@ from waybill.errors import ConnectError, OutcomeUnknownError, PipelineError, Way
 from waybill.feed import ChangeFeed
 from waybill.find import Count, Find, iter_pages
 from waybill.imports import Import
+from waybill.indexes import Index, list_indexes, wait_for_index
 from waybill.monitor import Monitor, Options
 from waybill.query import Get, Query, ReadReply, Scan, encode_queries
 from waybill.router import Router
@@ -124,6 +125,29 @@ class Client:
         lsn = self._session.execute_schema_command(b"TABLE.DROP", [table.encoded_name])
         self._session.schemas.clear()
         return lsn
+
+    def create_index(
+        self, table: Table[Any], name: str, *columns: str, unique: bool = False
+    ) -> int:
+        """Creates an index, and waits until it is ready. Succeeds if the same one exists.
+
+        The build survives this call, and a change of the primary. If rows violate the index, this
+        raises `ServerError`, and the failed index stays until it is dropped.
+        """
+        arguments = [table.encoded_name, name.encode(), b"%d" % len(columns)]
+        arguments += [*map(str.encode, columns), *[b"UNIQUE"] * unique]
+        lsn = self._session.execute_schema_command(b"INDEX.CREATE", arguments)
+        wait_for_index(self._session, table, name)
+        return lsn
+
+    def drop_index(self, table: Table[Any], name: str) -> int:
+        """Drops an index, or ends its build."""
+        arguments = [table.encoded_name, name.encode()]
+        return self._session.execute_schema_command(b"INDEX.DROP", arguments)
+
+    def list_indexes(self, table: Table[Any] | None = None) -> list[Index]:
+        """Returns the indexes that the primary has, of all tables or of one."""
+        return list_indexes(self._session, table)
 
     def expire_rows(self, table: Table[Any], age: timedelta) -> int:
         """Deletes the rows of `table` whose last write is at least `age` old."""

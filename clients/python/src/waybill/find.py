@@ -36,12 +36,17 @@ class CountPage:
 class Find(Query[Page[T]]):
     """Selects the rows of a range that satisfy all conditions, such as `("grams", "GT", 500)`.
 
+    With `index`, the rows come in its order, and its first columns have the values in `equal`. The
+    prefix and the bounds then apply to its next column instead of the key.
+
     The bounds are in ascending order, also in reverse. Only the columns that the table's dataclass
     has are transferred, and a condition may name any column.
     """
 
     table: Table[T]
     _: KW_ONLY
+    index: str | None = None
+    equal: Sequence[Value] = ()
     prefix: Key | None = None
     start_at: Value | None = None
     end_before: Value | None = None
@@ -53,6 +58,11 @@ class Find(Query[Page[T]]):
     def encode_selection(self) -> list[bytes]:
         """Returns the arguments that `Count` shares."""
         arguments = [b"FIND", self.table.encoded_name]
+        if isinstance(self.equal, str | bytes) or (self.equal and self.index is None):
+            raise TypeError(f"equal is a list of values for an index, got {self.equal!r:.60}")
+        if self.index is not None:
+            arguments += (b"INDEX", self.index.encode(), b"EQ", b"%d" % len(self.equal))
+            arguments += map(encode_operand, self.equal)
         if self.prefix is not None:
             arguments += (b"PREFIX", encode_key(self.prefix))
         for keyword, bound in ((b"FROM", self.start_at), (b"BEFORE", self.end_before)):

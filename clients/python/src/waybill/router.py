@@ -120,7 +120,7 @@ class Router:
     def get_recent_primary_lsn(self) -> int:
         """Returns a recent LSN that is below that of every commit which is sent from now on."""
         if time.monotonic() - self._topology.primary_lsn_time >= MAX_PRIMARY_LSN_AGE_S:
-            self._confirm_primary()
+            self.confirm_primary()
         return self._topology.primary_lsn
 
     def record_commit(self, lsn: int) -> None:
@@ -189,7 +189,7 @@ class Router:
     def _start_retries(self) -> _Retries:
         return _Retries(self.monitor.options.retry_timeout)
 
-    def _confirm_primary(self) -> None:
+    def confirm_primary(self) -> None:
         retries = self._start_retries()
         while True:
             node = self.monitor.choose_primary()

@@ -3,6 +3,7 @@
 //! Rows and log records name tables and columns by id, so a schema change rewrites no row. A version
 //! is the LSN of a schema command.
 
+mod indexes;
 mod plan;
 mod postcard_layout;
 mod stored;
@@ -32,6 +33,9 @@ pub struct Catalog {
     version: Lsn,
     tables: BTreeMap<TableId, Arc<Table>>,
     ids_by_name: BTreeMap<Box<[u8]>, TableId>,
+    /// The table of each index that has not failed.
+    indexed_tables: BTreeMap<TableId, TableId>,
+    /// The highest id of a table or an index.
     last_table_id: TableId,
     /// The last dropped tables within the limits of a catalog. The change feed may still name them.
     dropped_tables: VecDeque<Arc<Table>>,
@@ -126,6 +130,9 @@ impl Catalog {
             SchemaChange::AddColumn(id, column) => {
                 self.change_table(*id, lsn)?.add_column(column, lsn);
             }
+            SchemaChange::CreateIndex(id, index) => self.create_index(*id, index, lsn)?,
+            SchemaChange::DropIndex(id, index_id) => self.drop_index(*id, *index_id, lsn)?,
+            SchemaChange::SetIndexStatus(id, status) => return self.set_index_status(*id, status),
             SchemaChange::DropTable(id) => self.drop_table(*id, lsn)?,
             SchemaChange::RaiseVersion(name) => match self.ids_by_name.get(&name[..]) {
                 Some(&id) => _ = self.change_table(id, lsn)?,
@@ -156,7 +163,10 @@ impl Catalog {
     }
 
     fn drop_table(&mut self, id: TableId, lsn: Lsn) -> Option<()> {
-        let table = self.tables.remove(&id)?;
+        let mut table = self.tables.remove(&id)?;
+        for index in std::mem::take(&mut Arc::make_mut(&mut table).indexes) {
+            self.indexed_tables.remove(&index.id);
+        }
         self.ids_by_name.remove(table.name.as_bytes());
         self.record_drop(table.name.as_bytes(), lsn);
         self.dropped_tables.push_back(table);

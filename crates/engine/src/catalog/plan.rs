@@ -47,6 +47,14 @@ impl Catalog {
                     table.log_mode_lsn
                 },
             ),
+            SchemaAction::CreateIndex(index) => match self.plan_create_index(table, index)? {
+                SchemaPlan::Change(change) => (change, table.schema_version),
+                repetition => return Ok(repetition),
+            },
+            SchemaAction::DropIndex(name) => (
+                SchemaChange::DropIndex(table.id, table.find_index(name)?.id),
+                table.schema_version,
+            ),
             SchemaAction::DropTable => (SchemaChange::DropTable(table.id), table.schema_version),
             SchemaAction::ExpireRows(_) => unreachable!("the sequencer plans an expiry"),
         };

@@ -7,7 +7,7 @@ use prost::Message;
 use super::table::TableColumn;
 use super::{Catalog, Table};
 use crate::format::FormatError;
-use crate::format::schema::{StoredColumn, decode_key_prefix_length, decode_log_mode};
+use crate::format::schema::{StoredColumn, StoredIndex, decode_key_prefix_length, decode_log_mode};
 
 #[derive(Clone, Message)]
 pub(crate) struct StoredCatalog {
@@ -51,6 +51,8 @@ struct StoredTable {
     created_lsn: u64,
     #[prost(uint64, tag = "8")]
     log_mode_lsn: u64,
+    #[prost(message, repeated, tag = "16")]
+    indexes: Vec<StoredIndex>,
 }
 
 /// Its id is its index in [`StoredTable::columns`].
@@ -77,6 +79,7 @@ impl From<&Arc<Table>> for StoredTable {
             schema_version: table.schema_version,
             created_lsn: table.created_lsn,
             log_mode_lsn: table.log_mode_lsn,
+            indexes: table.indexes.iter().map(Into::into).collect(),
         }
     }
 }
@@ -99,6 +102,8 @@ impl TryFrom<StoredTable> for Table {
             schema_version: stored.schema_version,
             created_lsn: stored.created_lsn,
             log_mode_lsn: stored.log_mode_lsn,
+            indexes: (stored.indexes.into_iter().map(TryInto::try_into))
+                .collect::<Result<_, _>>()?,
             columns: columns.collect::<Result<_, _>>()?,
             cache: Default::default(),
         })
@@ -148,9 +153,13 @@ impl Catalog {
     /// Fails unless the tables have the invariants that [`Self::apply_change`] keeps.
     pub(super) fn with_decoded_tables(
         mut self,
-        tables: Vec<Table>,
+        mut tables: Vec<Table>,
         dropped_tables: Vec<Table>,
     ) -> Result<Self, FormatError> {
+        let indexes = Vec::from_iter(tables.iter_mut().flat_map(|table| {
+            let id = table.id;
+            table.indexes.drain(..).map(move |index| (id, index))
+        }));
         let has_valid_ids = (tables.iter().chain(&dropped_tables))
             .all(|table| (1..=self.last_table_id).contains(&table.id));
         if !has_valid_ids
@@ -161,6 +170,10 @@ impl Catalog {
             return Err(FormatError::invalid(
                 "a table has an invalid id or a repeated name",
             ));
+        }
+        for (table_id, index) in indexes {
+            (self.insert_index(table_id, index))
+                .ok_or_else(|| FormatError::invalid("an index does not fit its table"))?;
         }
         self.dropped_tables = dropped_tables.into_iter().map(Arc::new).collect();
         Ok(self)
@@ -173,6 +186,7 @@ mod tests {
 
     use super::*;
     use crate::format::schema::SchemaChange;
+    use crate::index::{Accuracy, Index, IndexState, IndexStatus};
 
     fn create_catalog() -> Catalog {
         let create_column = |name: &str| Column {
@@ -188,12 +202,34 @@ mod tests {
             };
             SchemaChange::CreateTable(id, definition, LogMode::Changes)
         };
+        let create_status = |state| IndexStatus {
+            state,
+            built_row_count: 9,
+            accuracy: Accuracy::Sampled,
+        };
+        let create_index = |id: u32, state| {
+            let index = Index {
+                id,
+                name: id.to_string(),
+                column_ids: vec![1, 0],
+                is_unique: id == 5,
+                status: create_status(state),
+                created_lsn: 0,
+            };
+            SchemaChange::CreateIndex(1, index)
+        };
         let changes = [
             create_table(1, "t"),
             create_table(2, "u"),
             create_table(3, "dropped"),
             SchemaChange::SetLogMode(1, LogMode::Rows),
             SchemaChange::AddColumn(1, create_column("b")),
+            create_index(4, IndexState::Building(b"key".into())),
+            create_index(5, IndexState::Waiting),
+            create_index(6, IndexState::Ready),
+            SchemaChange::SetIndexStatus(6, create_status(IndexState::Failed("reason".into()))),
+            create_index(7, IndexState::Ready),
+            SchemaChange::DropIndex(1, 7),
             SchemaChange::DropTable(3),
             SchemaChange::RaiseVersion(b"absent".into()),
         ];
@@ -215,7 +251,10 @@ mod tests {
 
     #[test]
     fn inconsistent_catalog_is_refused() {
-        let forgeries: [fn(&mut StoredCatalog); 6] = [
+        let forgeries: [fn(&mut StoredCatalog); _] = [
+            |catalog| catalog.tables[0].indexes[0].id = 2,
+            |catalog| catalog.tables[0].indexes[0].id = 5,
+            |catalog| catalog.tables[0].indexes[0].column_ids.push(2),
             |catalog| catalog.last_table_id = 2,
             |catalog| catalog.tables[0].id = 0,
             |catalog| catalog.tables[0].id = 2,
@@ -234,10 +273,10 @@ mod tests {
     fn forgotten_name_keeps_a_version_that_is_not_too_low() {
         let mut catalog = create_catalog();
         for lsn in 100..100 + waybill_protocol::limits::MAX_TABLE_COUNT as u64 {
-            assert!(catalog.get_absent_version(b"dropped") >= 6);
+            assert!(catalog.get_absent_version(b"dropped") >= 12);
             let change = SchemaChange::RaiseVersion(lsn.to_string().into());
             catalog.apply_change(&change, lsn).unwrap();
         }
-        assert_eq!(catalog.get_absent_version(b"dropped"), 7);
+        assert_eq!(catalog.get_absent_version(b"dropped"), 13);
     }
 }

@@ -8,6 +8,7 @@ use waybill_store::TableId;
 use waybill_wal::Lsn;
 
 use crate::format::row::decode_row;
+use crate::index::Index;
 
 /// A table with more columns finds them by hash.
 const LINEAR_SEARCH_COLUMN_COUNT: usize = 16;
@@ -35,6 +36,8 @@ pub struct Table {
     pub log_mode: LogMode,
     /// The LSN of the table's last schema command.
     pub schema_version: Lsn,
+    /// In the order of their creation.
+    pub indexes: Vec<Index>,
     pub(super) created_lsn: Lsn,
     /// The LSN of the last command that has set `log_mode`.
     pub(super) log_mode_lsn: Lsn,
@@ -66,6 +69,7 @@ impl Table {
             key_prefix_length: definition.key_prefix_length,
             log_mode,
             schema_version: lsn,
+            indexes: Vec::new(),
             created_lsn: lsn,
             log_mode_lsn: lsn,
             columns: Vec::new(),

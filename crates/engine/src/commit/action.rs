@@ -39,8 +39,24 @@ pub(super) enum BoundAction {
 }
 
 impl BoundAction {
-    pub fn get_demand(self) -> RowDemand {
+    pub fn is_row_write(self) -> bool {
+        matches!(
+            self,
+            Self::Put(_)
+                | Self::Insert(_)
+                | Self::PutIfAbsent(_)
+                | Self::Update(_)
+                | Self::Merge(_)
+                | Self::Increment { .. }
+                | Self::Delete
+        )
+    }
+
+    #[inline]
+    pub fn get_demand(self, table: &Table) -> RowDemand {
         match self {
+            // The old row names the entries to delete.
+            Self::Put(_) | Self::Delete if !table.indexes.is_empty() => RowDemand::Value,
             Self::Put(_) | Self::Delete | Self::DeleteRange { .. } | Self::CheckColumnCount(_) => {
                 RowDemand::Nothing
             }

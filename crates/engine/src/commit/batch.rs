@@ -127,7 +127,7 @@ pub(super) struct RowSlot {
 }
 
 impl RowSlot {
-    fn new(arena: &mut Vec<u8>, table: TableId, key: &[u8], demand: RowDemand) -> Self {
+    pub fn new(arena: &mut Vec<u8>, table: TableId, key: &[u8], demand: RowDemand) -> Self {
         Self::with_key_span(Span::append(arena, key), table, key, demand)
     }
 
@@ -294,6 +294,16 @@ impl CommitBatch {
             .chain(ids.take(32).map(|id| &id.row))
     }
 
+    /// Returns the index of the last operation of `transaction` that can write its row at `row_index`.
+    #[cold]
+    pub(super) fn find_last_write(&self, transaction: &Transaction, row_index: usize) -> usize {
+        let mut operations = self.operations[transaction.operations.clone()].iter();
+        let position = operations.rposition(|operation| {
+            operation.row_index == row_index && operation.action.is_row_write()
+        });
+        position.expect("the row is written") + usize::from(transaction.import.is_some())
+    }
+
     /// Returns the ids of the imports that the batch publishes.
     pub(super) fn list_imports(&self) -> impl Iterator<Item = u64> {
         self.commits.iter().filter_map(|commit| match &commit.body {
@@ -305,7 +315,7 @@ impl CommitBatch {
     /// Commits that free space or settle an outcome with little log are allowed to use the reserve.
     pub(super) fn is_allowed_on_low_disk(&self, body: &CommitBody, access: ReserveAccess) -> bool {
         match body {
-            CommitBody::Schema(command) if command.action == SchemaAction::DropTable => true,
+            CommitBody::Schema(command) if command.action.is_drop() => true,
             _ if access == ReserveAccess::Drops => false,
             CommitBody::Resolve => access == ReserveAccess::All,
             CommitBody::Schema(command) => matches!(command.action, SchemaAction::ExpireRows(_)),
@@ -363,12 +373,12 @@ impl CommitBatch {
             } = arguments.take_operation(index)?;
             let (table, action) = catalog
                 .find_table(table_name)
-                .and_then(|table| Ok((table.id, bind_action(table, action, &mut self.arena)?)))
+                .and_then(|table| Ok((table, bind_action(table, action, &mut self.arena)?)))
                 .map_err(|error| error.at_row(index, table_name, key))?;
             if let BoundAction::If { skip_count, .. } = action {
                 furthest_skip = furthest_skip.max((index + skip_count as usize, index));
             }
-            let slot = RowSlot::new(&mut self.arena, table, key, action.get_demand());
+            let slot = RowSlot::new(&mut self.arena, table.id, key, action.get_demand(table));
             let row_index = self.add_row(slot, first_row, &mut row_indexes);
             self.operations.push(BoundOperation { row_index, action });
             index += 1;

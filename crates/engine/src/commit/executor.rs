@@ -1,5 +1,7 @@
 //! Runs the operations of one transaction and encodes their effects.
 
+use std::ops::Range;
+
 use waybill_protocol::limits::MAX_REQUEST_BYTES;
 use waybill_protocol::{Comparison, Error, ErrorCode, ExpectedVersion, LogMode};
 use waybill_store::{EntryValue, StagedView, TableId};
@@ -150,16 +152,53 @@ impl Executor {
         }
         for &(index, record) in &self.written_rows {
             let slot = &slots[index];
-            let value = match slot.effect {
-                Some(effect) if matches!(self.rows[index], RowState::Reused) => {
-                    effect.image.map(|image| image.get_bytes(arena))
-                }
-                _ => self.get_written_image(index),
-            };
+            let value = self.get_after_image(index, slot, arena);
             let version = get_row_version(first_lsn, record.end as usize);
             let image = value.map(|value| (version, value));
             recent_writes.record_row(slot, slot.key.get_bytes(arena), image, commit_lsn);
         }
+    }
+
+    #[inline]
+    fn get_after_image<'a>(
+        &'a self,
+        index: usize,
+        slot: &RowSlot,
+        arena: &'a [u8],
+    ) -> Option<&'a [u8]> {
+        match slot.effect {
+            Some(effect) if matches!(self.rows[index], RowState::Reused) => {
+                effect.image.map(|image| image.get_bytes(arena))
+            }
+            _ => self.get_written_image(index),
+        }
+    }
+
+    /// Returns the index among `slots` and the after-image of each row that the last transaction writes.
+    pub fn iter_written_rows<'a>(
+        &'a self,
+        slots: &'a [RowSlot],
+        arena: &'a [u8],
+    ) -> impl Iterator<Item = (usize, Option<&'a [u8]>)> {
+        (self.written_rows.iter())
+            .map(move |&(index, _)| (index, self.get_after_image(index, &slots[index], arena)))
+    }
+
+    /// Adds encoded `records`, which change no row, to those of the last transaction.
+    pub fn append_records(&mut self, records: &[u8]) {
+        self.records.extend_from_slice(records);
+    }
+
+    /// Returns the start and the end of each range that the last transaction deletes.
+    pub fn iter_deleted_ranges<'a>(
+        &'a self,
+        slots: &'a [RowSlot],
+        arena: &'a [u8],
+    ) -> impl Iterator<Item = Range<(TableId, &'a [u8])>> {
+        self.deleted_ranges.iter().map(move |&(row_index, before)| {
+            let RowSlot { table, key, .. } = slots[row_index];
+            (table, key.get_bytes(arena))..(table, before.get_bytes(arena))
+        })
     }
 
     /// Returns the table of each range that the last transaction, which has `slots`, deletes.

@@ -10,6 +10,7 @@ use waybill_wal::{BatchBuilder, Lsn};
 
 use super::columns::{check_required_columns, encode_imported_row, encode_patch};
 use super::completion::OutcomeSender;
+use super::import_entries::encode_imported_entries;
 use super::{Completion, Outcome, SequencerInput};
 use crate::catalog::{Catalog, Table};
 use crate::format::operand::Operand;
@@ -38,7 +39,11 @@ pub struct ImportPart {
     import_id: u64,
     part_index: u32,
     fingerprint: u64,
+    /// The rows, and then their index entries.
     records: Vec<u8>,
+    rows_length: usize,
+    /// The version of the catalog for whose indexes `records` has entries.
+    entries_version: Lsn,
     tables: BTreeSet<TableId>,
     tables_with_operands: BTreeSet<TableId>,
 }
@@ -80,14 +85,31 @@ impl ImportPart {
                 .insert(encode_record().map_err(|error| error.at_row(row_count, table_name, key))?);
             row_count += 1;
         }
-        Ok(Self {
+        let mut part = Self {
             import_id,
             part_index,
             fingerprint,
+            rows_length: records.len(),
+            entries_version: 0,
             records,
             tables,
             tables_with_operands,
-        })
+        };
+        part.update_index_entries(catalog).map(|()| part)
+    }
+
+    fn update_index_entries(&mut self, catalog: &Catalog) -> Result<(), Error> {
+        let has_changed = |&id: &TableId| {
+            (catalog.get_table(id)).is_some_and(|table| table.schema_version > self.entries_version)
+        };
+        if self.tables.iter().any(has_changed) {
+            self.records.truncate(self.rows_length);
+            let entries = encode_imported_entries(catalog, &self.records)?;
+            self.records.reserve_exact(entries.len());
+            self.records.extend_from_slice(&entries);
+        }
+        self.entries_version = catalog.get_version();
+        Ok(())
     }
 
     /// Returns the memory that the part occupies.
@@ -204,6 +226,11 @@ impl OpenImports {
         imports.find_map(|(&id, import)| import.tables.contains(&table).then_some(id))
     }
 
+    /// Returns the tables of which the open import `import_id` has rows.
+    pub fn get_tables(&self, import_id: Lsn) -> &BTreeSet<TableId> {
+        &self.imports[&import_id].tables
+    }
+
     /// Returns the id of an import that has an operand for `table`.
     pub fn find_merging_import(&self, table: TableId) -> Option<Lsn> {
         let mut imports = self.imports.iter();
@@ -296,6 +323,7 @@ impl OpenImports {
                 for &table in &part.tables_with_operands {
                     check_operands_are_allowed(catalog, table)?;
                 }
+                part.update_index_entries(catalog)?;
                 if total_table_count + part.tables.difference(&import.tables).count()
                     > MAX_STAGED_TABLE_COUNT
                 {

@@ -73,6 +73,10 @@ impl CommitBatch {
                     has_effects: false,
                 });
                 self.execute_speculatively(view.get_schema());
+                if view.get_schema().has_indexes() && !self.load_unique_entries(view, io_mode) {
+                    self.release_rows();
+                    return Err(WouldBlock);
+                }
             }
             Err(LoadError::OverBudget) => self.arena.shrink_to_fit(),
             Err(LoadError::WouldBlock) => return Err(WouldBlock),

@@ -261,6 +261,11 @@ impl RecentWrites {
         }
     }
 
+    /// Returns whether a commit after `lsn` has written or deleted any row.
+    pub fn has_writes_after(&self, lsn: Lsn) -> bool {
+        self.current.last_lsn > lsn
+    }
+
     /// Returns whether the commits after `prefetch_lsn` have done nothing but write single rows.
     #[inline]
     pub fn has_only_row_writes(&self, prefetch_lsn: Lsn) -> bool {

@@ -1,5 +1,6 @@
 //! Orders the writes of a primary and turns them into frames.
 
+mod indexes;
 mod schema;
 
 use std::collections::VecDeque;
@@ -10,6 +11,7 @@ use waybill_protocol::{Error, ErrorCode, Quoted};
 use waybill_store::{Store, TableId};
 use waybill_wal::{BatchBuilder, FrameBatch, Log, LogPosition, Lsn};
 
+use self::indexes::IndexLog;
 use super::backlog::{Backlog, LoadRequest, TURN_BYTES};
 use super::batch::{Commit, CommitBatch, CommitBody, CommitId, Transaction};
 use super::completion::Outcomes;
@@ -78,6 +80,7 @@ pub struct Sequencer {
     conflicts: Conflicts,
     executor: Executor,
     imports: OpenImports,
+    index_log: IndexLog,
     /// Import commits that wait until their import is staged.
     deferred: Vec<Submission>,
     backlog: Backlog,
@@ -110,6 +113,7 @@ impl Sequencer {
             conflicts: Conflicts::default(),
             executor: Executor::default(),
             imports: OpenImports::default(),
+            index_log: IndexLog::new(state.commit_lsn),
             deferred: Vec::new(),
             backlog: Backlog::default(),
             uptime_ms: state.commit_ids.uptime_ms,
@@ -245,6 +249,7 @@ impl Sequencer {
         }
         self.imports
             .log_queued_parts(&mut self.builder, input, &mut completions);
+        self.start_waiting_builds(input);
         // The I/O threads write to the counter of the pin too, so it is released in one burst.
         completions
             .iter_mut()
@@ -361,6 +366,12 @@ impl Sequencer {
                     }
                     Err(error) => vec![Err(error)],
                 }
+            }
+            WriteRequest::MaintainIndex(work) => {
+                vec![
+                    self.commit_index_work(input, &work)
+                        .map(|()| Outcome::Logged),
+                ]
             }
             WriteRequest::AbortImport(import_id) => vec![self.imports.abort(builder, import_id)],
         };
@@ -524,8 +535,16 @@ impl Sequencer {
             .executor
             .iter_range_deleted_tables(&batch.rows[transaction.rows.clone()]))
         .try_for_each(|table| input.check_range_tombstones(table))?;
+        let unique_entries = (self.catalog.has_indexes())
+            .then(|| {
+                self.add_index_entries(input, (batch, transaction), prefetch_lsn, import.as_ref())
+            })
+            .transpose()?;
         let records = self.executor.get_records();
         let (first_lsn, commit_lsn) = append_commit(&mut self.builder, header, records);
+        if let Some(entries) = unique_entries {
+            entries.record_entries(commit_lsn, &mut self.recent_writes);
+        }
         if let Some((summary, view)) = header.import.zip(import) {
             self.imports.finish(summary.first_lsn);
             self.recent_writes.record_import(view, commit_lsn);

@@ -9,7 +9,7 @@ use std::cell::RefCell;
 
 use super::Span;
 use super::action::BoundAction;
-use super::batch::{CommitBatch, CommitBody, Transaction};
+use super::batch::{CommitBatch, CommitBody, RowSlot, Transaction};
 use super::executor::{ExecutionContext, Executor};
 use crate::catalog::Catalog;
 
@@ -76,6 +76,21 @@ impl CommitBatch {
                 *executor = Executor::default();
             }
         });
+    }
+
+    /// Returns the rows of the transactions whose speculative execution has succeeded.
+    pub(super) fn iter_speculated_rows(&self) -> impl Iterator<Item = &RowSlot> {
+        let has_effects = (self.read_set.as_ref()).is_some_and(|read_set| read_set.has_effects);
+        self.commits
+            .iter()
+            .flat_map(move |commit| match &commit.body {
+                Ok(CommitBody::Transaction(transaction))
+                    if has_effects && transaction.reuse != Reuse::Never =>
+                {
+                    &self.rows[transaction.rows.clone()]
+                }
+                _ => &[],
+            })
     }
 
     fn classify_reuse(&self, transaction: &Transaction) -> Reuse {

@@ -5,7 +5,7 @@ use waybill_protocol::Error;
 use waybill_wal::Lsn;
 
 use super::completion::{OutcomeSender, Outcomes};
-use super::{CommitBatch, Completion, CompletionQueue, ImportPart, PendingOutcomes};
+use super::{CommitBatch, Completion, CompletionQueue, ImportPart, IndexWork, PendingOutcomes};
 
 /// The successful result of a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,7 +16,7 @@ pub enum Outcome {
     Fenced,
     /// `IMPORT.BEGIN`: the import has this id.
     ImportOpened(u64),
-    /// An import part or abort is logged.
+    /// An import part, an abort or a step of an index is logged.
     Logged,
 }
 
@@ -31,6 +31,8 @@ pub enum WriteRequest {
     AddImportPart(ImportPart),
     /// `IMPORT.ABORT` with an import id.
     AbortImport(u64),
+    /// A step of the primary's own build or sweep of an index.
+    MaintainIndex(Box<IndexWork>),
 }
 
 /// A request that waits for the sequencer.
@@ -86,6 +88,7 @@ impl WriteRequest {
         match self {
             Self::Commits(batch) => batch.get_size_bytes(),
             Self::AddImportPart(part) => part.get_size_bytes(),
+            Self::MaintainIndex(work) => work.get_size_bytes(),
             Self::BeginImport | Self::AbortImport(_) => 0,
         }
     }

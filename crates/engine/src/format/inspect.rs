@@ -14,6 +14,11 @@ pub fn get_commit_uptime_ms(frame: &Frame<'_>) -> Option<u64> {
     Some(decode_commit_header(frame)?.uptime_ms)
 }
 
+/// Returns whether `frame` is a commit that the primary has made by itself, to maintain an index.
+pub fn is_maintenance_commit(frame: &Frame<'_>) -> bool {
+    decode_commit_header(frame).is_some_and(|header| header.is_maintenance)
+}
+
 /// Returns the id of the epoch that an epoch frame starts.
 pub fn get_epoch_id(frame: &Frame<'_>) -> Option<u64> {
     match Payload::decode(frame) {

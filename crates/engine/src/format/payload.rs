@@ -9,6 +9,7 @@ const HAS_ID: u8 = 1;
 const HAS_IMPORT: u8 = 2;
 const HAS_CHUNKS: u8 = 4;
 const HAS_CONFLICT: u8 = 8;
+const IS_MAINTENANCE: u8 = 64;
 
 /// The fingerprint that `COMMIT.RESOLVE` logs for an id that must never commit.
 pub const FENCED_FINGERPRINT: [u8; 8] = [0; 8];
@@ -194,6 +195,8 @@ pub struct CommitHeader<'a> {
     /// The index of the operation that has conflicted. The frame then has no records, and only
     /// keeps `id` from committing with that fingerprint.
     pub conflict_index: Option<u64>,
+    /// Whether no client has sent the commit, which then changes only indexes.
+    pub is_maintenance: bool,
 }
 
 impl<'a> CommitHeader<'a> {
@@ -217,6 +220,11 @@ impl<'a> CommitHeader<'a> {
             self.id.map_or(0, |_| HAS_ID)
                 | self.import.map_or(0, |_| HAS_IMPORT)
                 | self.chunks.map_or(0, |_| HAS_CHUNKS)
+                | if self.is_maintenance {
+                    IS_MAINTENANCE
+                } else {
+                    0
+                }
                 | self.conflict_index.map_or(0, |_| HAS_CONFLICT),
         );
         output.extend_from_slice(&self.unix_time_us.to_le_bytes());
@@ -238,7 +246,7 @@ impl<'a> CommitHeader<'a> {
     #[inline]
     fn decode(decoder: &mut Decoder<'a>) -> Result<Self, FormatError> {
         let flags = decoder.take_byte()?;
-        if flags & !(HAS_ID | HAS_IMPORT | HAS_CHUNKS | HAS_CONFLICT) != 0 {
+        if flags & !(HAS_ID | HAS_IMPORT | HAS_CHUNKS | IS_MAINTENANCE | HAS_CONFLICT) != 0 {
             return Err(FormatError::invalid(format_args!(
                 "unknown commit flags {flags:#04x}"
             )));
@@ -246,6 +254,7 @@ impl<'a> CommitHeader<'a> {
         let mut header = Self {
             unix_time_us: decoder.take_u64()?,
             uptime_ms: decoder.take_varint()?,
+            is_maintenance: flags & IS_MAINTENANCE != 0,
             ..Self::default()
         };
         if flags & HAS_ID != 0 {
@@ -287,6 +296,7 @@ mod tests {
                 ..chain
             }),
             conflict_index: Some(u64::MAX),
+            is_maintenance: true,
         };
         let mut bytes = Vec::new();
         header.encode(&mut bytes);

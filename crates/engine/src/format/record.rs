@@ -12,6 +12,8 @@ const DELETE_RANGE: u8 = 3;
 const POSTCARD_SCHEMA: u8 = 4;
 const MERGE: u8 = 5;
 const SCHEMA: u8 = 6;
+const PUT_ENTRY: u8 = 16;
+const DELETE_ENTRY: u8 = 17;
 
 /// One effect of a transaction.
 #[derive(Debug, PartialEq, Eq)]
@@ -29,6 +31,12 @@ pub enum Record<'a> {
         before: &'a [u8],
     },
     Schema(Box<SchemaChange>),
+    /// Writes an entry of an index, or deletes it if `value` is `None`.
+    IndexEntry {
+        index: TableId,
+        key: &'a [u8],
+        value: Option<&'a [u8]>,
+    },
 }
 
 impl<'a> Record<'a> {
@@ -50,6 +58,9 @@ impl<'a> Record<'a> {
                 from,
                 before,
             } => (DELETE_RANGE, table, from, Some(before)),
+            Self::IndexEntry { index, key, value } => {
+                (value.map_or(DELETE_ENTRY, |_| PUT_ENTRY), index, key, value)
+            }
             Self::Schema(ref change) => {
                 output.push(SCHEMA);
                 return append_bytes(output, &change.encode());
@@ -68,7 +79,7 @@ impl<'a> Record<'a> {
     pub fn decode(decoder: &mut Decoder<'a>) -> Result<Self, FormatError> {
         let kind = decoder.take_byte()?;
         match kind {
-            PUT | MERGE | DELETE | DELETE_RANGE => {}
+            PUT | MERGE | DELETE | DELETE_RANGE | PUT_ENTRY | DELETE_ENTRY => {}
             SCHEMA | POSTCARD_SCHEMA => {
                 let change = match kind {
                     SCHEMA => SchemaChange::decode(decoder.take_bytes()?),
@@ -100,6 +111,13 @@ impl<'a> Record<'a> {
                 key,
                 value: EntryValue::Delete,
             },
+            PUT_ENTRY | DELETE_ENTRY => Self::IndexEntry {
+                index: table,
+                key,
+                value: (kind == PUT_ENTRY)
+                    .then(|| decoder.take_bytes())
+                    .transpose()?,
+            },
             _ => Self::DeleteRange {
                 table,
                 from: key,
@@ -123,6 +141,7 @@ mod tests {
             for record in [
                 Record::Row { table, key: &key, value: value.as_deref().into() },
                 Record::Row { table, key: &key, value: EntryValue::Merge(&key) },
+                Record::IndexEntry { index: table, key: &key, value: value.as_deref() },
                 Record::DeleteRange { table, from: &key, before: b"z" },
                 Record::Schema(Box::new(SchemaChange::DropTable(table))),
             ] {

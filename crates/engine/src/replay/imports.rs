@@ -42,22 +42,28 @@ impl ImportWriter {
         let mut records = self.reader.read_chunk(&chunk.records);
         let mut rows = Vec::new();
         while let Some(record) = records.read_record()? {
-            match record {
+            let (table, key, value) = match record {
                 Record::Row { table, key, value } if chunk.catalog.get_table(table).is_some() => {
-                    rows.push(RowWrite {
-                        table,
-                        key,
-                        value,
-                        version: chunk.lsn,
-                        commit_lsn: 0,
-                    });
+                    (table, key, value)
                 }
+                Record::IndexEntry { index, key, value } if chunk.catalog.has_index(index) => {
+                    (index, key, value.into())
+                }
+                // An import survives the drop and the failure of an index.
+                Record::IndexEntry { .. } => continue,
                 _ => {
                     return Err(FormatError::invalid(
                         "an import holds a record that is not a row of a table",
                     ));
                 }
-            }
+            };
+            rows.push(RowWrite {
+                table,
+                key,
+                value,
+                version: chunk.lsn,
+                commit_lsn: 0,
+            });
         }
         let has_spilled = store.stage_rows(&mut self.staging, &rows);
         // The buffer has grown to the largest record, and the import may stay idle after this part.

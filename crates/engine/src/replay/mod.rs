@@ -386,7 +386,10 @@ impl Replayer {
                 Some(index) => self.id_writer.add_conflict(id, fingerprint, index, lsn),
             }
         }
-        self.state.commit_ids.record_commit(header.uptime_ms, lsn);
+        // Such a commit does not show that clients could reach the primary, so it ages no id.
+        if !header.is_maintenance {
+            self.state.commit_ids.record_commit(header.uptime_ms, lsn);
+        }
         let oldest_import = self.imports.keys().next().copied();
         (self.state.commit_times).record_commit(header.uptime_ms, oldest_import.unwrap_or(lsn + 1));
         self.state.commit_lsn = lsn;
@@ -441,6 +444,21 @@ impl Replayer {
                 pending.write_to(&mut self.writer);
                 self.writer.delete_range(table, from, before, commit_lsn);
             }
+            Record::IndexEntry { index, key, value } => {
+                if !self.state.catalog.has_index(index) {
+                    return Err(FormatError::invalid(format_args!(
+                        "index {index} does not exist"
+                    )));
+                }
+                let row = RowWrite {
+                    table: index,
+                    key,
+                    value: value.into(),
+                    version,
+                    commit_lsn,
+                };
+                pending.add_row(row, &self.writer);
+            }
             Record::Schema(change) => {
                 pending.write_to(&mut self.writer);
                 self.apply_schema_change(&change, commit_lsn)?;
@@ -450,8 +468,20 @@ impl Replayer {
     }
 
     fn apply_schema_change(&mut self, change: &SchemaChange, lsn: Lsn) -> Result<(), FormatError> {
+        let removed_indexes = self.state.catalog.list_removed_indexes(change);
         Arc::make_mut(&mut self.state.catalog).apply_change(change, lsn)?;
+        removed_indexes
+            .into_iter()
+            .for_each(|id| self.writer.drop_table(id));
         match change {
+            SchemaChange::CreateIndex(_, index) => {
+                let options = TableOptions {
+                    key_prefix: KeyPrefix::Delimiter,
+                    expires: false,
+                };
+                self.writer.create_table(index.id, options);
+            }
+            SchemaChange::DropIndex(..) | SchemaChange::SetIndexStatus(..) => {}
             SchemaChange::CreateTable(id, definition, _) => {
                 let key_prefix = definition
                     .key_prefix_length

@@ -45,7 +45,7 @@ pub struct Primary {
 }
 
 /// A submitted command.
-pub struct Pending(PendingOutcomes);
+pub struct Pending(pub PendingOutcomes);
 
 impl Pending {
     /// Returns the reply as text, or `None` if it is still withheld.

@@ -8,6 +8,7 @@ mod authentication;
 mod cluster;
 mod compatibility;
 mod feed;
+mod indexes;
 mod reads;
 mod waits;
 mod writes;
@@ -190,6 +191,7 @@ impl<'a> Session<'a> {
                 self.submit(WriteRequest::AbortImport(import_id))?
             }
             Command::ListTables { table } => self.list_tables(table).await?,
+            Command::ListIndexes { table } => self.list_indexes(table).await?,
             Command::ListTableSizes => self.list_table_sizes().await?,
             Command::SetClientName(name) => {
                 self.slot.client.set_name(name);

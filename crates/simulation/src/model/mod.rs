@@ -7,6 +7,7 @@
 //!
 //! Invariant: the history only grows. A frame that leaves the primary's log is a violation.
 
+mod indexes;
 mod replies;
 pub mod request;
 pub mod state;
@@ -16,7 +17,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use waybill_engine::Epoch;
+use waybill_engine::{Epoch, is_maintenance_commit};
 use waybill_protocol::ErrorCode;
 use waybill_wal::{Frame, FrameKind, LogPosition, Lsn};
 
@@ -203,6 +204,10 @@ impl Model {
                     "epochs without an open chain"
                 }
             }
+            FrameKind::Commit if is_maintenance_commit(frame) => {
+                entry.commit_lsn = frame.lsn;
+                "commits that maintain an index"
+            }
             FrameKind::Commit => {
                 let import_count = entry.state.open_imports.len();
                 entry.state = self.execute_commit(frame, first_lsn, now)?;
@@ -273,9 +278,12 @@ impl Model {
             "request {index} is logged at LSN {lsn} after its conflict"
         );
         if frame.payload[0] & CONFLICT_FLAG != 0 {
-            let code = state
-                .execute(index, &record.request, (first_lsn, lsn))
-                .err();
+            let code = match state.execute(index, &record.request, (first_lsn, lsn)) {
+                Ok(state) => state
+                    .has_duplicate_of(&record.request)
+                    .then_some(ErrorCode::Conflict),
+                Err(code) => Some(code),
+            };
             ensure!(
                 code == Some(ErrorCode::Conflict),
                 Serializability,

@@ -134,10 +134,14 @@ impl Model {
             }
             _ => false,
         };
+        // A resend after the expiry of its id can find the index failed.
+        let has_failed_index = matches!(request, Request::CreateIndex { table, index }
+            if self.has_state_since(0, |state| state.violates_index(table, &index.name)));
         let is_explained = !attempt.is_resolve
             && (self.has_state_since(attempt.submit_lsn, is_rejected_in)
                 || (error.code == ErrorCode::Invalid
                     && (record.is_fenced
+                        || has_failed_index
                         || self.has_state_since(attempt.bind_lsn, is_unbound_in))));
         ensure!(
             is_explained,

@@ -34,7 +34,7 @@ pub fn find_tag(payload: &[u8]) -> Option<(RequestIndex, &[u8])> {
 }
 
 /// The value of a non-null column.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Value {
     Integer(i64),
     Bytes(Bytes),
@@ -88,6 +88,14 @@ pub struct Import {
     pub is_confirmed: bool,
 }
 
+/// The definition of an index. No two requests use the same name.
+#[derive(Clone, Debug)]
+pub struct Index {
+    pub name: String,
+    pub columns: &'static [&'static str],
+    pub is_unique: bool,
+}
+
 /// A write that takes effect at a commit frame.
 #[derive(Clone, Debug)]
 pub enum Request {
@@ -109,6 +117,14 @@ pub enum Request {
     },
     DropTable {
         table: String,
+    },
+    CreateIndex {
+        table: String,
+        index: Index,
+    },
+    DropIndex {
+        table: String,
+        name: String,
     },
 }
 
@@ -196,7 +212,11 @@ impl Request {
     pub fn has_id(&self) -> bool {
         matches!(
             self,
-            Self::Commit { has_id: true, .. } | Self::DropTable { .. } | Self::ExpireRows { .. }
+            Self::Commit { has_id: true, .. }
+                | Self::DropTable { .. }
+                | Self::ExpireRows { .. }
+                | Self::CreateIndex { .. }
+                | Self::DropIndex { .. }
         )
     }
 
@@ -242,6 +262,22 @@ impl Request {
             Self::ExpireRows { table, before_lsn } => {
                 Command::new(&[&"TABLE.EXPIRE", &tag, table, &"BEFORE", before_lsn])
             }
+            Self::CreateIndex { table, index } => {
+                let mut command = Command::new(&[
+                    &"INDEX.CREATE",
+                    &tag,
+                    table,
+                    &index.name,
+                    &index.columns.len(),
+                ]);
+                let words = index
+                    .columns
+                    .iter()
+                    .chain(index.is_unique.then_some(&"UNIQUE"));
+                command.0.extend(words.copied().map(Bytes::from));
+                command
+            }
+            Self::DropIndex { table, name } => Command::new(&[&"INDEX.DROP", &tag, table, name]),
             Self::DropTable { table } => Command::new(&[&"TABLE.DROP", &tag, table]),
         }
     }

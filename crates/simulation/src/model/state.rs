@@ -9,7 +9,7 @@ use waybill_protocol::ErrorCode;
 use waybill_wal::Lsn;
 
 use super::request::{
-    Action, Columns, DATA_COLUMN, NUMBER_COLUMN, Operation, Request, RequestIndex, Value,
+    Action, Columns, DATA_COLUMN, Index, NUMBER_COLUMN, Operation, Request, RequestIndex, Value,
     format_tag,
 };
 
@@ -27,6 +27,7 @@ pub struct Row {
 pub struct Table {
     pub column_names: Vec<String>,
     pub rows: OrdMap<String, Rc<Row>>,
+    pub indexes: Vec<Index>,
 }
 
 /// The database at one LSN. Cloning it takes constant time.
@@ -67,6 +68,7 @@ impl State {
                 let definition = Table {
                     column_names,
                     rows: OrdMap::new(),
+                    indexes: Vec::new(),
                 };
                 state.tables.insert(table.clone(), definition).is_none()
             }
@@ -81,6 +83,17 @@ impl State {
                 let old_rows = std::mem::take(rows).into_iter();
                 rows.extend(old_rows.filter(|(_, row)| row.version_bounds.get().0 >= *before_lsn));
                 true
+            }
+            Request::CreateIndex { table, index } => {
+                let indexes = &mut state.get_table(table)?.indexes;
+                if indexes.iter().all(|other| other.name != index.name) {
+                    indexes.push(index.clone());
+                }
+                true
+            }
+            Request::DropIndex { table, name } => {
+                let indexes = &mut state.get_table(table)?.indexes;
+                indexes.extract_if(.., |index| index.name == *name).count() == 1
             }
             Request::DropTable { table } => state.tables.remove(table).is_some(),
         };

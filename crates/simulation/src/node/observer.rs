@@ -10,7 +10,9 @@ use waybill_replication::{NodeStatus, Role, State};
 use waybill_wal::{CursorError, LogCursor, LogScanner, Lsn};
 
 use crate::model::Model;
-use crate::reads::{ReadFailure, check_random_read, check_repeated_reads, check_whole_view};
+use crate::reads::{
+    ReadFailure, check_random_find, check_random_read, check_repeated_reads, check_whole_view,
+};
 use crate::settings::DATA_DIRECTORY;
 use crate::violation::{ensure, violation};
 use crate::world::World;
@@ -378,6 +380,7 @@ impl Observer {
         world.report.counters.add("reads checked", 1);
         match world.choose_one_in(16) {
             true => check_whole_view(&view, &world.model),
+            false if world.settings.has_indexes => check_random_find(&view, world),
             false => check_random_read(&view, world),
         }?;
         let count_hits = || database.get_store_statistics().row_cache.hit_count;

@@ -45,7 +45,13 @@ impl Preemptor {
     }
 
     /// Allows the next step, of `task`, to be preempted.
-    pub fn enable(&self, node: &Arc<NodeState>, task: Task, random: &mut SmallRng) {
+    pub fn enable(
+        &self,
+        node: &Arc<NodeState>,
+        task: Task,
+        has_indexes: bool,
+        random: &mut SmallRng,
+    ) {
         // The model reads new durable frames after the step, so until then nothing may acknowledge
         // or truncate them.
         let excluded: &[Stage] = match random.random() {
@@ -54,7 +60,9 @@ impl Preemptor {
         };
         let can_nest = |&stage: &Stage| {
             let is_reentrant = matches!(stage, Stage::Flush | Stage::Compact);
-            !excluded.contains(&stage) && (is_reentrant || task != Task::Stage(stage))
+            !excluded.contains(&stage)
+                && (has_indexes || stage != Stage::MaintainIndexes)
+                && (is_reentrant || task != Task::Stage(stage))
         };
         *self.0.lock() = Some(Preemption {
             node: Arc::downgrade(node),

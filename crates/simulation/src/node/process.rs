@@ -40,7 +40,7 @@ impl Task {
 }
 
 /// Each task with the limit on its scheduling weight.
-const TASKS: [(Task, u64); 17] = [
+const TASKS: [(Task, u64); 18] = [
     (Task::Stage(Stage::Sequence), 32),
     (Task::Stage(Stage::Load), 32),
     (Task::Stage(Stage::Write), 32),
@@ -58,6 +58,7 @@ const TASKS: [(Task, u64); 17] = [
     (Task::SeedJob, 32),
     (Task::Senders, 64),
     (Task::Reader, 8),
+    (Task::Stage(Stage::MaintainIndexes), 32),
 ];
 
 /// A failed step.
@@ -107,12 +108,15 @@ impl Process {
             &mut world.network,
         )?;
         driver.call_timeout = CALL_TIMEOUT;
-        let weights = TASKS.map(|(_, limit)| world.choose_size((limit / 16).max(1)..limit));
+        let weights = TASKS.map(|(task, limit)| match task {
+            Task::Stage(Stage::MaintainIndexes) if !world.settings.has_indexes => 0,
+            _ => world.choose_size((limit / 16).max(1)..limit),
+        });
         Ok(Self {
             driver,
             index,
             preemptor,
-            task_weights: WeightedIndex::new(weights).expect("all weights are positive"),
+            task_weights: WeightedIndex::new(weights).expect("a weight is positive"),
             disk_busy_until: Duration::ZERO,
         })
     }
@@ -140,8 +144,12 @@ impl Process {
             && !may_commit
             && disk_latency.is_zero()
         {
-            self.preemptor
-                .enable(&self.driver.node, task, &mut world.random);
+            self.preemptor.enable(
+                &self.driver.node,
+                task,
+                world.settings.has_indexes,
+                &mut world.random,
+            );
         }
         let result = match task {
             Task::Stage(stage) => self.run_stage_and_check_wake_up(stage),

@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 use waybill_engine::View;
 use waybill_wal::MAX_PAYLOAD_BYTES;
 
-use super::operands;
+use super::{indexes, operands};
 use crate::model::request::{
     Action, Assignments, Columns, DATA_COLUMN, NUMBER_COLUMN, Operation, Request, Value, format_tag,
 };
@@ -40,6 +40,9 @@ pub fn format_key(settings: &Settings, index: u64) -> String {
 pub fn generate_request(world: &mut World, view: &View) -> Result<Request> {
     if world.settings.targets_operands {
         return Ok(operands::generate_request(world));
+    }
+    if world.settings.has_indexes {
+        return Ok(indexes::generate_request(world));
     }
     let table = TABLE_NAMES
         .choose(&mut world.random)
@@ -104,6 +107,9 @@ pub fn generate_request(world: &mut World, view: &View) -> Result<Request> {
 
 /// Returns the operations of a small commit.
 pub fn generate_operations(world: &mut World, view: &View) -> Result<Vec<Operation>> {
+    if world.settings.has_indexes {
+        return Ok(indexes::generate_operations(world));
+    }
     let mut operations = Vec::new();
     let count_limit = if world.choose_one_in(32) { 64 } else { 12 };
     let operation_count = world.choose_size(1..count_limit) as usize;
@@ -136,6 +142,9 @@ pub fn generate_operations(world: &mut World, view: &View) -> Result<Vec<Operati
 pub fn generate_import_parts(world: &mut World) -> Vec<Vec<Operation>> {
     if world.settings.targets_operands {
         return vec![operands::generate_import_part(world)];
+    }
+    if world.settings.has_indexes {
+        return indexes::generate_import_parts(world);
     }
     let part_count = world.choose_size(0..10);
     let generate_part = |_| {

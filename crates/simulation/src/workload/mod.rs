@@ -4,6 +4,7 @@
 mod client;
 mod generator;
 mod importer;
+mod indexes;
 mod operands;
 
 use std::pin::Pin;
@@ -16,6 +17,7 @@ use crate::model::request::Command;
 pub use client::Client;
 pub use generator::{format_key, generate_key};
 pub use importer::Importer;
+pub use indexes::generate_value;
 
 /// Encodes and parses `command`, and passes the result to `handle`.
 fn parse_command<T>(command: &Command, handle: impl FnOnce(protocol::Command<'_>) -> T) -> T {

@@ -5,7 +5,7 @@ use std::fs::File;
 use rustix::fs::{Advice, fadvise};
 use rustix::process::Signal;
 
-use crate::harness::{Node, assert_contains, generate_puts};
+use crate::harness::{Node, assert_contains, generate_puts, wait_until};
 
 /// More runs than one operation may read through the ring, unless compaction merges them first.
 const RUN_COUNT: usize = 20;
@@ -29,7 +29,15 @@ fn cold_pipeline_gets_the_replies_of_a_warm_one_in_order() {
         client.put_rows(&format!("{run_index}/"), ROWS_PER_RUN);
         client.execute("DB.CHECKPOINT");
     }
-    let mut reads = Vec::new();
+    client.execute_for_number("INDEX.CREATE - t i 1 s");
+    wait_until("the index is built", || {
+        client.execute("INDEX.LIST").contains("ready")
+    });
+    client.execute("DB.CHECKPOINT");
+    let mut reads = Vec::from(
+        ["LIMIT 3", "REV LIMIT 300", "WHERE s GE a COUNT"]
+            .map(|ending| format!("READ FIND t INDEX i {ending}")),
+    );
     for run_index in 0..RUN_COUNT {
         reads.push(format!(
             "READ GET t {run_index}/00100 SCAN t PREFIX {run_index}/ REV LIMIT 10"
@@ -50,7 +58,7 @@ fn cold_pipeline_gets_the_replies_of_a_warm_one_in_order() {
         reads.iter().map(|_| remove_lsn(client.receive())).collect()
     };
     let expected = execute_reads(&primary);
-    assert_contains(&expected[0], "0/00190");
+    assert_contains(&expected[3], "0/00190");
 
     primary.kill();
     primary.start();

@@ -1,9 +1,9 @@
 //! `FIND` through the protocol and the Rust client. The crate `waybill-query` tests its results.
 
 use tempfile::tempdir;
-use waybill_client::{Comparison, Find, Query, Result, Row, Transaction};
+use waybill_client::{Comparison, ErrorCode, Find, IndexState, Query, Result, Row, Transaction};
 
-use crate::harness::{Node, TestCluster, assert_contains};
+use crate::harness::{Node, TestCluster, assert_contains, wait_until};
 
 const MAX_EXAMINED_ROW_COUNT: usize = 100_000;
 
@@ -73,4 +73,74 @@ async fn client_follows_cursors_past_the_examined_row_limit() -> Result<()> {
     assert!(rows[0].columns.is_empty());
     assert_eq!(list_keys(rows), ["050000", "000001"]);
     Ok(())
+}
+
+#[tokio::test]
+async fn client_creates_uses_lists_and_drops_an_index() -> Result<()> {
+    let directory = tempdir().unwrap();
+    let cluster = TestCluster::start(directory.path(), 1);
+    let client = cluster.create_table("t").await;
+    let mut transaction = Transaction::new();
+    for index in 0..5000 {
+        transaction.put(
+            "t",
+            format!("{index:04}"),
+            &[("n", (index % 10 - 5).into())],
+        );
+    }
+    client.commit(&transaction).await?;
+    client.create_index("t", "by_n", &["n"]).await?;
+
+    let find = Find::new("t").with_index("by_n", &[(-1).into()]);
+    assert_eq!(client.count(&find).await?, 500);
+    let rows: Vec<Row> = client.find(&find.reverse(), 1).await?;
+    assert_eq!(rows[0].key, "4994");
+    let negative = Find::new("t").with_index("by_n", &[]).end_before(0);
+    assert_eq!(client.find::<Row>(&negative, 9999).await?.len(), 2500);
+
+    let error = (client.create_unique_index("t", "unique_n", &["n"]).await).unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::Invalid));
+    assert_contains(&error.to_string(), "key=\"0010\": the row \"0000\"");
+    client.drop_index("t", "unique_n").await?;
+    let [index] = &client.list_indexes(None).await?[..] else {
+        panic!("expected one index");
+    };
+    assert_eq!(
+        (&index.state, index.built_row_count),
+        (&IndexState::Ready, 5000)
+    );
+    cluster.run_client_command("verify").expect_status(0);
+    Ok(())
+}
+
+#[test]
+fn index_answers_on_a_seeded_follower_and_in_a_snapshot_after_its_drop() {
+    let primary = Node::create_primary("--log-retention 1MiB --log-retention-time 0s");
+    let mut client = primary.connect();
+    client.execute_for_number("TABLE.CREATE u n INT");
+    client.execute_for_number("INDEX.CREATE - u i 1 n");
+    let lsn = client.execute_for_number("COMMIT - PUT u a 1 n 2 PUT u b 1 n 1 PUT u c 1 n 0");
+    client.execute_for_number("COMMIT - DELETERANGE u c d");
+    wait_until("the sweep has ended", || {
+        client.execute("INDEX.LIST u").contains("exact 1")
+    });
+    assert_contains(
+        &client.execute("INDEX.LIST"),
+        " [[table u index i state ready columns [n] unique 0 built_rows 0 exact 1 bytes 0]]]",
+    );
+    client.truncate_log_past(lsn);
+
+    let follower = Node::create_follower(&primary.address);
+    follower.assert_same_data(&primary);
+    let mut reader = follower.connect();
+    let snapshot = reader.execute("SNAPSHOT.OPEN");
+    let snapshot_id = snapshot.trim_end_matches(']').split(' ').nth(1).unwrap();
+    let drop_lsn = client.execute_for_number("INDEX.DROP - u i");
+    let query = "FIND u INDEX i COLUMNS 0 LIMIT 9";
+    let reply = reader.execute(&format!("READ MINLSN {drop_lsn} {query}"));
+    assert_eq!(reply, "ERR table u has no index \"i\"");
+    assert_contains(
+        &reader.execute(&format!("READ SNAPSHOT {snapshot_id} {query}")),
+        &format!("[null [[b {lsn} []] [a {lsn} []]]]"),
+    );
 }

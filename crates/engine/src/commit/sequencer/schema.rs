@@ -27,12 +27,12 @@ impl Sequencer {
             SchemaAction::ExpireRows(bound) => self.plan_expiry(command, bound),
             _ => self.catalog.plan_command(command),
         };
-        let change = match plan {
+        let mut change = match plan {
             Ok(SchemaPlan::Change(change)) => change,
             Ok(SchemaPlan::Repeated(lsn)) if header.id.is_none() => return Ok(lsn),
             Ok(SchemaPlan::Repeated(_)) => raise_version(),
             Err(error) => {
-                let is_drop_of_absent_table = command.action == SchemaAction::DropTable
+                let is_drop_of_absent_table = command.action.is_drop()
                     && error.code == ErrorCode::Invalid
                     && command.table.len() <= MAX_NAME_BYTES;
                 // Failing drops must not use up the disk reserve.
@@ -57,7 +57,13 @@ impl Sequencer {
             SchemaChange::DropTable(table) => {
                 self.imports.abort_imports_into(&mut self.builder, table);
             }
-            SchemaChange::ExpireRows(table, lsn) => self.recent_writes.record_expiry(table, lsn),
+            SchemaChange::ExpireRows(table, lsn) => {
+                self.announce_blind_change(input, table);
+                self.recent_writes.record_expiry(table, lsn);
+            }
+            SchemaChange::CreateIndex(table, ref mut index) => {
+                index.status.state = self.choose_initial_state(input, table);
+            }
             _ => {}
         }
         Ok(self.log_schema_change(change, header))

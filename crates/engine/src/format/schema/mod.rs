@@ -2,6 +2,7 @@
 //!
 //! The types of a request have no encoding of their own, so changing them changes no stored byte.
 
+mod index;
 mod postcard_layout;
 
 use prost::{Message, Oneof};
@@ -10,8 +11,11 @@ use waybill_protocol::{Column, ColumnType, LogMode, TableDefinition};
 use waybill_store::TableId;
 use waybill_wal::Lsn;
 
+pub use self::index::StoredIndex;
+use self::index::StoredIndexStatus;
 pub use self::postcard_layout::PostcardDefinition;
 use super::FormatError;
+use crate::index::{Index, IndexStatus};
 
 /// A logged change of a whole table.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,13 +28,18 @@ pub enum SchemaChange {
     SetLogMode(TableId, LogMode),
     /// Records a command that has changed nothing, by the name of its table, which may be absent.
     RaiseVersion(Vec<u8>),
+    CreateIndex(TableId, Index),
+    /// The table, and the id of its index.
+    DropIndex(TableId, TableId),
+    /// Names the index by its id.
+    SetIndexStatus(TableId, IndexStatus),
 }
 
 #[derive(Clone, Message)]
 struct StoredChange {
     #[prost(uint32, tag = "1")]
     table: u32,
-    #[prost(oneof = "StoredAction", tags = "2, 3, 4, 5, 6, 7")]
+    #[prost(oneof = "StoredAction", tags = "2, 3, 4, 5, 6, 7, 16, 17, 18")]
     action: Option<StoredAction>,
 }
 
@@ -48,6 +57,12 @@ enum StoredAction {
     SetLogsRows(bool),
     #[prost(bytes, tag = "7")]
     RaiseVersion(Vec<u8>),
+    #[prost(message, tag = "16")]
+    CreateIndex(StoredIndex),
+    #[prost(uint32, tag = "17")]
+    DropIndex(u32),
+    #[prost(message, tag = "18")]
+    SetIndexStatus(StoredIndexStatus),
 }
 
 #[derive(Clone, Message)]
@@ -148,6 +163,9 @@ impl SchemaChange {
                 (*id, StoredAction::CreateTable(stored))
             }
             Self::AddColumn(id, column) => (*id, StoredAction::AddColumn(column.into())),
+            Self::CreateIndex(id, index) => (*id, StoredAction::CreateIndex(index.into())),
+            Self::DropIndex(id, index_id) => (*id, StoredAction::DropIndex(*index_id)),
+            Self::SetIndexStatus(id, status) => (*id, StoredAction::SetIndexStatus(status.into())),
             Self::DropTable(id) => (*id, StoredAction::DropTable(())),
             Self::ExpireRows(id, lsn) => (*id, StoredAction::ExpireRows(*lsn)),
             Self::SetLogMode(id, mode) => (*id, StoredAction::SetLogsRows(*mode == LogMode::Rows)),
@@ -172,6 +190,9 @@ impl SchemaChange {
                 Self::CreateTable(table, definition, decode_log_mode(stored.logs_rows))
             }
             StoredAction::AddColumn(column) => Self::AddColumn(table, column.try_into()?),
+            StoredAction::CreateIndex(index) => Self::CreateIndex(table, index.try_into()?),
+            StoredAction::DropIndex(index_id) => Self::DropIndex(table, index_id),
+            StoredAction::SetIndexStatus(status) => Self::SetIndexStatus(table, status.try_into()?),
             StoredAction::DropTable(()) => Self::DropTable(table),
             StoredAction::ExpireRows(lsn) => Self::ExpireRows(table, lsn),
             StoredAction::SetLogsRows(logs_rows) => {
