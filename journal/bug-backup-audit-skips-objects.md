@@ -21,6 +21,8 @@ has no manifest to verify it against.
 The cost is large: each single backup, and each stop of a continuous one, downloads a whole checkpoint and its log, and a
 continuous one does so once a day. The head is written before that audit, and a second signal ends it.
 
+That cost was later removed by [a stored list of the verified objects](backup-cost.md), which makes none of the three assumptions.
+
 Retention at first relied on those reads of up to a day ago, and so removed the last intact checkpoint after a newer table file had
 rotted. It never read the oldest kept checkpoint. Before it removes a checkpoint, it now reads the objects of the end and the table
 files of the oldest kept checkpoint. It skips the files that all removed checkpoints need too: if one is damaged, they cannot be

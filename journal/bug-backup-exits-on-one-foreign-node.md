@@ -8,4 +8,5 @@
 - **Second regression,** found by another independent tester (a model): beside a retired follower, a changed password never ended the backup.
   The majority of the listed nodes now suffices if the node that was last current refuses the password.
 - **Tests:** `backup::sources::continuous_backup_outlasts_an_outage_*` and `continuous_backup_ends_after_a_password_change_beside_a_dead_follower`.
-- **Cost:** beside as many dead addresses, a replaced database gives warnings instead of an exit. So does a changed password if the last current node is one of the dead: the expected failure `continuous_backup_ends_after_a_password_change_beside_its_dead_source`.
+- **Cost:** beside as many dead addresses, a replaced database gives warnings instead of an exit. So does a changed password if the last current node is one of the dead.
+  The backup now reads a changed password file, and otherwise ends at `--stall-timeout` (`continuous_backup_ends_after_a_password_change_beside_its_dead_source`).

@@ -7,8 +7,10 @@ use anyhow::{Result, bail};
 use tokio::task::JoinSet;
 use waybill_wal::{DatabaseId, LogPosition, Lsn};
 
-use crate::audit::{VerificationTimes, audit_repository};
+use crate::audit::{AuditRecord, audit_repository};
+use crate::log_merge::merge_log_objects;
 use crate::objects::{LogObject, Object};
+use crate::planner::Planner;
 use crate::repository::{Gap, Head};
 use crate::retention::remove_old_objects;
 use crate::writer::Writer;
@@ -42,19 +44,28 @@ pub struct Archive {
     head_written_at: Instant,
     /// Whether the stored head may have an earlier format version.
     needs_head_upgrade: bool,
-    verification_times: VerificationTimes,
-    /// Holds at most one task. It returns the next `verification_times`.
-    maintenance: JoinSet<Result<VerificationTimes>>,
+    audit_record: AuditRecord,
+    /// Holds at most one task. It returns the next `audit_record`.
+    maintenance: JoinSet<Result<AuditRecord>>,
 }
 
 impl Archive {
     pub async fn load(writer: Arc<Writer>) -> Result<Self> {
+        let audit_record = AuditRecord::read(&writer.repository).await?;
+        if audit_record.listing_lsn.is_none() {
+            writer.restrict_access();
+        }
+        Self::load_with_record(writer, audit_record).await
+    }
+
+    async fn load_with_record(writer: Arc<Writer>, audit_record: AuditRecord) -> Result<Self> {
         let repository = &writer.repository;
         let database_id = ignore_corruption(repository.read_database_id().await)?.flatten();
         let stored_head = ignore_corruption(repository.read_head().await)?.flatten();
         let gap = ignore_corruption(repository.read_gap().await)?.flatten();
         let head_position = stored_head.map(|head| head.position);
-        let end = find_end(&writer, head_position.map_or(0, |position| position.lsn)).await?;
+        let head_lsn = head_position.map_or(0, |position| position.lsn);
+        let end = find_end(&writer, audit_record.listing_lsn, head_lsn).await?;
         let last_position = match head_position {
             None if end.is_none() => find_last_position(&writer).await?,
             position => position,
@@ -69,17 +80,17 @@ impl Archive {
             stored_head,
             head_written_at: Instant::now(),
             needs_head_upgrade: stored_head.is_some(),
-            verification_times: VerificationTimes::new(),
+            audit_record,
             maintenance: JoinSet::new(),
         })
     }
 
-    /// Lists the repository again, after a [`FailedAudit`].
+    /// Lists the whole repository, after a [`FailedAudit`].
     pub async fn reload(&mut self) -> Result<()> {
-        let loaded = Self::load(self.writer.clone()).await?;
+        self.audit_record.listing_lsn = None;
+        let loaded = Self::load_with_record(self.writer.clone(), self.audit_record.clone()).await?;
         *self = Self {
             database_id: self.database_id,
-            verification_times: std::mem::take(&mut self.verification_times),
             ..loaded
         };
         Ok(())
@@ -116,22 +127,16 @@ impl Archive {
         Ok(())
     }
 
-    /// Audits the repository and then removes old objects, while the log is being archived.
+    /// Audits the repository and then removes and merges old objects, while the log is being archived.
     /// Returns false, and starts nothing, while the end is before an earlier one.
     pub fn start_maintenance(&mut self, options: &BackupOptions) -> bool {
         let Some(head) = self.get_current_head() else {
             return false;
         };
         let (writer, options) = (self.writer.clone(), options.clone());
-        let (lsn, times) = (head.position.lsn, self.verification_times.clone());
-        self.maintenance.spawn(async move {
-            let audit = audit_repository(&writer, lsn, times, &options.spool_directory).await?;
-            let mut audit = audit.ok_or(FailedAudit(lsn))?;
-            let times = std::mem::take(&mut audit.verification_times);
-            if let Some(count) = options.kept_checkpoint_count {
-                remove_old_objects(&writer, audit, count.get(), &options.spool_directory).await?;
-            }
-            Ok(times)
+        let previous = self.audit_record.clone();
+        (self.maintenance).spawn(async move {
+            run_maintenance(&writer, head.position.lsn, previous, &options).await
         });
         true
     }
@@ -139,14 +144,14 @@ impl Archive {
     /// Returns whether maintenance is still running, or its error.
     pub fn poll_maintenance(&mut self) -> Result<bool> {
         if let Some(result) = self.maintenance.try_join_next() {
-            self.verification_times = result??;
+            self.audit_record = result??;
         }
         Ok(!self.maintenance.is_empty())
     }
 
     pub async fn wait_for_maintenance(&mut self) -> Result<()> {
         if let Some(result) = self.maintenance.join_next().await {
-            self.verification_times = result??;
+            self.audit_record = result??;
         }
         Ok(())
     }
@@ -167,7 +172,6 @@ impl Archive {
             );
         }
         tracing::info!(lsn = end.position.lsn, "verifying the backup");
-        self.verification_times.clear();
         self.start_maintenance(options);
         self.wait_for_maintenance().await?;
         let stored_id = ignore_corruption(self.writer.repository.read_database_id().await)?;
@@ -209,14 +213,58 @@ impl Archive {
     }
 }
 
-/// Returns the end that a restore would reach or, if it would fail, an earlier one.
-async fn find_end(writer: &Writer, head_lsn: Lsn) -> Result<Option<RestorableEnd>> {
+async fn run_maintenance(
+    writer: &Writer,
+    end_lsn: Lsn,
+    previous: AuditRecord,
+    options: &BackupOptions,
+) -> Result<AuditRecord> {
+    let audit = audit_repository(writer, end_lsn, &previous, options).await?;
+    let mut audit = audit.ok_or(FailedAudit(end_lsn))?;
+    (writer.record_lsn_offset(audit.planner.inventory.get_lsn_offset())).await?;
+    let mut merge_after_lsn = previous.listing_lsn.unwrap_or(0).saturating_sub(1);
+    if options.retention.is_enabled() {
+        let removal = remove_old_objects(
+            writer,
+            &mut audit,
+            options.retention,
+            &options.spool_directory,
+        );
+        merge_after_lsn = merge_after_lsn.max(removal.await?);
+    }
+    let spans = audit.plan.path.get_spans_after(merge_after_lsn);
+    let listing_lsn = audit.plan.get_listing_lsn();
+    merge_log_objects(
+        writer,
+        &spans[..spans.partition_point(|span| span.1 < listing_lsn)],
+    )
+    .await?;
+    audit.record.write(writer).await?;
+    Ok(audit.record)
+}
+
+/// Returns the end that a restore would reach or, if it would fail, an earlier one. With
+/// `listing_lsn`, it assumes that the table files are present, which the next audit checks.
+async fn find_end(
+    writer: &Writer,
+    mut listing_lsn: Option<Lsn>,
+    head_lsn: Lsn,
+) -> Result<Option<RestorableEnd>> {
     loop {
-        let mut planner = writer.load_planner().await?;
-        let plan = match planner.plan_end(head_lsn).await? {
-            None => planner.plan_end(0).await?,
-            plan => plan,
-        };
+        let mut plan = None;
+        if let Some(lsn) = listing_lsn.take() {
+            let excluded_paths = writer.get_excluded_paths();
+            let recent =
+                Planner::plan_recent_end(&writer.repository, &excluded_paths, lsn, head_lsn);
+            plan = recent.await?.map(|(_, plan)| plan);
+        }
+        if plan.is_none() {
+            let mut planner = writer.load_planner().await?;
+            plan = match planner.plan_end(head_lsn).await? {
+                None => planner.plan_end(0).await?,
+                plan => plan,
+            };
+        }
         let Some(plan) = plan else {
             return Ok(None);
         };

@@ -7,7 +7,6 @@
 
 use std::collections::HashMap;
 use std::fmt;
-use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,12 +19,13 @@ use waybill_replication::protocol::CloseReason;
 use waybill_wal::Lsn;
 
 use crate::archive::{Archive, FailedAudit};
+use crate::checkpoint_schedule::CheckpointSchedule;
 use crate::continuity::HistoryConflict;
 use crate::lease::LeaseLost;
 use crate::reporting::report_backup;
 use crate::session::{Backup, FailureKind, UnsuitableNode};
 use crate::writer::Writer;
-use crate::{Gap, Repository, Sources, is_corruption};
+use crate::{Gap, Repository, Retention, Sources, is_corruption};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A failure that persists is logged this often.
@@ -44,8 +44,10 @@ pub struct BackupOptions {
     pub log_interval: Duration,
     /// The time between two checkpoints of a continuous backup.
     pub checkpoint_interval: Duration,
-    /// If set, older checkpoints and their log are removed after each new one.
-    pub kept_checkpoint_count: Option<NonZeroUsize>,
+    /// The checkpoints that stay after each new one.
+    pub retention: Retention,
+    /// Each object that the end needs is read again once in this time.
+    pub audit_period: Duration,
     /// Whether log may be missing between two checkpoints without a [`BackupReport::gap`].
     pub allows_gaps: bool,
     /// A continuous backup fails after this time, and `log_interval`, without progress.
@@ -91,7 +93,10 @@ pub async fn run_backup(
     options: &BackupOptions,
     is_stopped: watch::Receiver<bool>,
 ) -> Result<BackupReport> {
-    let writer = Arc::new(Writer::open(repository).await?);
+    let first_sources = sources.borrow().clone();
+    let writer = Arc::new(Writer::open(repository, &first_sources).await?);
+    // A single backup must not wait: it may be the last chance to take one.
+    let source = (first_sources.addresses.first().cloned()).filter(|_| options.is_continuous);
     let mut stop_receiver = is_stopped.clone();
     let stall = async {
         let timeout = options.stall_timeout.saturating_add(options.log_interval);
@@ -107,7 +112,7 @@ pub async fn run_backup(
             sources: sources.borrow().clone(),
             options,
             is_stopped,
-            last_checkpoint_time: None,
+            schedule: CheckpointSchedule::new(options.checkpoint_interval, source),
             recent_failure_count: 0,
             last_failures: HashMap::new(),
             last_current_address: None,
@@ -151,7 +156,14 @@ async fn copy_with_retries(
         backup.probes = JoinSet::new();
         let mut error = match result {
             Ok(Some(report)) => return Ok(report),
-            Ok(None) => continue,
+            Ok(None) => {
+                let source = backup.schedule.get_awaited_source(Instant::now());
+                let source_index = addresses
+                    .iter()
+                    .position(|address| Some(&**address) == source);
+                node_index = source_index.unwrap_or(node_index);
+                continue;
+            }
             Err(error) => error.context(format!("cannot back up {address}")),
         };
         needs_reload |= error.is::<FailedAudit>();
@@ -214,7 +226,7 @@ async fn copy_once(
 ) -> Result<Option<BackupReport>> {
     if *needs_reload {
         backup.archive.reload().await?;
-        backup.last_checkpoint_time = None;
+        backup.schedule.require_checkpoint();
         *needs_reload = false;
     }
     backup.copy_from_node(address).await?;
@@ -258,7 +270,6 @@ fn is_refusal(error: &anyhow::Error) -> bool {
 
 /// Another node must not hide damage or a forked history, and no retry helps with the other errors.
 fn is_permanent(error: &anyhow::Error) -> bool {
-    use object_store::Error::{PermissionDenied, Unauthenticated};
     is_corruption(error)
         || error.is::<HistoryConflict>()
         || error.is::<LeaseLost>()
@@ -268,8 +279,5 @@ fn is_permanent(error: &anyhow::Error) -> bool {
                 CloseReason::StoredDamage(_) | CloseReason::Forked { .. }
             ))
         )
-        || matches!(
-            error.downcast_ref(),
-            Some(PermissionDenied { .. } | Unauthenticated { .. })
-        )
+        || (error.downcast_ref()).is_some_and(crate::aws_credentials::is_refusal)
 }

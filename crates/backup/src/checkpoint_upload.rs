@@ -3,6 +3,7 @@
 //! Each file is spooled and verified first. A damaged file under the name of the intact one would
 //! spoil every later checkpoint that shares it.
 
+use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -15,7 +16,7 @@ use waybill_replication::protocol::SeedOffer;
 use waybill_replication::{CopyStream, OfferedCheckpoint};
 
 use crate::file_receiver::{FileReceiver, create_spool};
-use crate::objects::{CheckpointObject, TableObject};
+use crate::objects::{CheckpointObject, TableKey, TableObject};
 use crate::writer::Writer;
 use crate::{convert_to_unix_us, ignore_corruption};
 
@@ -26,6 +27,8 @@ pub struct CheckpointUpload {
     /// The length of the files that the repository lacked.
     pub new_bytes: u64,
     writer: Arc<Writer>,
+    /// Finds the stored files while the log is being archived. Until then, all count as missing.
+    listing: JoinSet<Result<HashMap<TableKey, TableObject>>>,
     receiver: FileReceiver,
     /// The files that are requested and have not arrived completely.
     requested_count: usize,
@@ -35,25 +38,27 @@ pub struct CheckpointUpload {
 }
 
 impl CheckpointUpload {
-    /// Determines the missing files. They are spooled below `spool_parent`.
-    pub async fn start(
+    /// The missing files are spooled below `spool_parent`.
+    pub fn start(
         writer: &Arc<Writer>,
         offered: OfferedCheckpoint,
         spool_parent: &Path,
     ) -> Result<Self> {
         let (spool_directory, directory) = create_spool(spool_parent, offered.checkpoint)?;
-        let stored_tables = writer.list_objects::<TableObject>().await?.index_tables();
-        let mut new_bytes = 0;
-        let (receiver, _) = FileReceiver::new(directory, |file| {
-            let is_new = !stored_tables.contains_key(&file.into());
-            new_bytes += if is_new { file.length } else { 0 };
-            is_new
-        });
+        let (listing_writer, checkpoint) = (writer.clone(), directory.checkpoint.clone());
+        let listing = async move {
+            let excluded_paths = listing_writer.get_excluded_paths();
+            listing_writer
+                .repository
+                .find_tables(&checkpoint, &excluded_paths)
+                .await
+        };
         Ok(Self {
             offer: offered.offer,
-            new_bytes,
+            new_bytes: 0,
             writer: writer.clone(),
-            receiver,
+            listing: JoinSet::from_iter([listing]),
+            receiver: FileReceiver::new(directory, |_| true).0,
             requested_count: 0,
             uploads: JoinSet::new(),
             is_cancelled: watch::Sender::new(false),
@@ -65,7 +70,11 @@ impl CheckpointUpload {
     /// wait behind a file.
     pub fn request_files(&mut self, stream: &CopyStream) {
         let free_count = MAX_CONCURRENT_UPLOAD_COUNT.saturating_sub(self.uploads.len());
-        if self.requested_count > 0 || free_count == 0 || self.receiver.is_complete() {
+        if !self.listing.is_empty()
+            || self.requested_count > 0
+            || free_count == 0
+            || self.receiver.is_complete()
+        {
             return;
         }
         let files = self.receiver.directory.checkpoint.get_files();
@@ -96,6 +105,14 @@ impl CheckpointUpload {
     }
 
     pub fn has_stored_all_files(&mut self) -> Result<bool> {
+        if let Some(result) = self.listing.try_join_next() {
+            let stored_tables = result??;
+            (self.receiver, _) = FileReceiver::new(self.receiver.directory.clone(), |file| {
+                let is_new = !stored_tables.contains_key(&file.into());
+                self.new_bytes += if is_new { file.length } else { 0 };
+                is_new
+            });
+        }
         while let Some(result) = self.uploads.try_join_next() {
             result??;
         }

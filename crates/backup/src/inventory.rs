@@ -118,6 +118,17 @@ impl Inventory {
         LogPath { spans, end_lsn }
     }
 
+    /// Returns the path to the highest LSN, unless an object of a later generation lies elsewhere.
+    pub fn find_newest_path(&self) -> Option<LogPath> {
+        let log =
+            (self.log_objects.iter()).map(|object| (object.upload_id.generation, object.last_lsn));
+        let checkpoints = (self.checkpoints.iter())
+            .map(|object| (object.upload_id.generation, object.position_lsn));
+        let ends: Vec<_> = log.chain(checkpoints).collect();
+        let path = self.trace_path(ends.iter().map(|&(_, lsn)| lsn).max()?);
+        path.contains(ends.iter().max()?.1).then_some(path)
+    }
+
     /// Returns the checkpoints from which `path` can be replayed, oldest first.
     pub fn list_usable_checkpoints(&self, path: &LogPath) -> Vec<CheckpointObject> {
         let checkpoints = self.checkpoints.iter().copied();

@@ -6,15 +6,19 @@
 //!
 //! A lease is written once, and renewed through a separate object. Some S3 services list an object
 //! as empty or absent while it is being replaced, which would look like a released lease.
+//!
+//! Each request to S3 is billed, so an idle backup renews its lease through its reports to a node.
 
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use object_store::path::Path as ObjectPath;
 use object_store::{ObjectMeta, ObjectStoreExt};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::{Repository, convert_to_unix_us};
+use crate::reporting::{REPORT_INTERVAL, wait_for_report};
+use crate::{Repository, Sources, convert_to_unix_us};
 
 const LEASES: &str = "leases";
 const RENEWAL: &str = "leases/renewal";
@@ -31,17 +35,23 @@ pub struct LeaseLost(String);
 pub struct Lease {
     repository: Repository,
     pub generation: u64,
+    upload_time: Mutex<Instant>,
+    report_time: Mutex<Option<Instant>>,
 }
 
 impl Lease {
     /// Fails if another backup is running. Waits up to [`LEASE_TIMEOUT`] to find that out.
-    pub async fn acquire(repository: &Repository) -> Result<Self> {
+    pub async fn acquire(repository: &Repository, sources: &Sources) -> Result<Self> {
         let observed = list_entries(repository).await?;
         let deadline = Instant::now() + LEASE_TIMEOUT;
-        let mut entries = observed.clone();
+        let (mut entries, mut has_report) = (observed.clone(), false);
+        let held_generation = parse_leases(&observed)
+            .pop()
+            .map_or(0, |(generation, _)| generation);
+        let mut report = std::pin::pin!(wait_for_report(sources, held_generation));
         while (parse_leases(&entries).last()).is_some_and(|(_, entry)| entry.size > 0) {
             ensure!(
-                entries == observed,
+                entries == observed && !has_report,
                 "another backup is writing {}; a repository has one writer at a time",
                 repository.location.get_name()
             );
@@ -49,7 +59,9 @@ impl Lease {
                 tracing::warn!("the previous backup was killed or is paused; taking over");
                 break;
             }
-            sleep(POLL_INTERVAL).await;
+            has_report = tokio::time::timeout(POLL_INTERVAL, &mut report)
+                .await
+                .is_ok();
             entries = list_entries(repository).await?;
         }
         let newest = parse_leases(&entries).pop();
@@ -61,12 +73,31 @@ impl Lease {
         let lease = Self {
             repository: repository.clone(),
             generation,
+            upload_time: Mutex::new(Instant::now()),
+            report_time: Mutex::default(),
         };
         repository
             .write_record(&get_path(generation), &generation)
             .await?;
-        repository.remove_paths(lease.check_held().await?).await?;
+        // Older leases have no effect, so the backup needs no permission to delete.
+        if let Err(error) = repository.remove_paths(lease.check_held().await?).await {
+            tracing::debug!("cannot remove older leases: {error:#}");
+        }
         Ok(lease)
+    }
+
+    pub fn record_upload(&self) {
+        *self.upload_time.lock() = Instant::now();
+    }
+
+    /// Notes that a node has received a report with this generation.
+    pub fn record_report(&self) {
+        *self.report_time.lock() = Some(Instant::now());
+    }
+
+    fn is_renewed_by_reports(&self) -> bool {
+        self.upload_time.lock().elapsed() > RENEWAL_INTERVAL
+            && (self.report_time.lock()).is_some_and(|time| time.elapsed() < 2 * REPORT_INTERVAL)
     }
 
     /// Fails with [`LeaseLost`] unless this is the newest lease. Returns the paths of older ones.
@@ -86,6 +117,9 @@ impl Lease {
     pub async fn renew_until_lost(&self) -> anyhow::Error {
         loop {
             sleep(RENEWAL_INTERVAL).await;
+            if self.is_renewed_by_reports() {
+                continue;
+            }
             let renew = async {
                 self.check_held().await?;
                 self.write_renewal().await

@@ -12,7 +12,9 @@
 
 mod archive;
 mod audit;
+mod aws_credentials;
 mod backup;
+mod checkpoint_schedule;
 mod checkpoint_upload;
 mod clock_check;
 mod continuity;
@@ -22,8 +24,11 @@ mod inventory;
 mod lease;
 mod location;
 mod log_copy;
+mod log_merge;
+mod log_reader;
 mod log_upload;
 mod objects;
+mod pins;
 mod planner;
 mod probe;
 mod progress;
@@ -41,6 +46,7 @@ pub use inventory::RestorableRange;
 pub use repair::{RepairOptions, RepairReport, repair_node};
 pub use repository::{Gap, Repository};
 pub use restore::{RestoreReport, RestoreTarget, restore_database};
+pub use retention::Retention;
 
 use std::time::{Duration, SystemTime};
 

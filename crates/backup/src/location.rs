@@ -7,12 +7,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::TryStreamExt;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::AmazonS3ConfigKey;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as ObjectPath;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore};
 use waybill_vfs::{FileSystem, OsFileSystem};
+
+use crate::aws_credentials::create_builder;
 
 /// Replaces the library's 30 s for a whole request, within which a slow link moves no large object.
 const REQUEST_TIMEOUT: &str = "24h";
@@ -41,12 +43,7 @@ impl Location {
 
     async fn open_bucket(name: &str, path: &str) -> Result<Self> {
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-        let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
-        // Without a key, the library would ask the instance metadata service for one.
-        ensure!(
-            (builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId)).is_some(),
-            "{name} needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
-        );
+        let builder = create_builder()?.with_bucket_name(bucket);
         waybill_net::install_default_tls_provider();
         let build_store = |read_timeout: &str| {
             let timeouts = [
@@ -116,6 +113,11 @@ impl Location {
         {
             tracing::warn!("cannot make {} private: {error}", self.name);
         }
+    }
+
+    /// In a directory, creates `prefix`, so that it belongs to this user whoever writes to it.
+    pub fn create_prefix(&self, prefix: &str) -> io::Result<()> {
+        (self.directory.as_ref()).map_or(Ok(()), |root| fs::create_dir_all(root.join(prefix)))
     }
 
     /// Removes the `NAME#N` files that killed uploads leave in a directory. No listing shows them.

@@ -16,7 +16,7 @@ use waybill_wal::{FrameBatch, FrameKind, LogPosition, Lsn};
 use crate::objects::LogObject;
 use crate::writer::Writer;
 
-const OBJECT_BYTES: usize = 16 << 20;
+pub const OBJECT_BYTES: usize = 16 << 20;
 const MAX_CONCURRENT_UPLOAD_COUNT: usize = 4;
 
 struct OpenObject {

@@ -91,6 +91,11 @@ pub struct LogObject {
 }
 
 impl LogObject {
+    /// Returns a path after which the objects that start at or after `first_lsn` are listed.
+    pub fn get_listing_offset(first_lsn: Lsn) -> ObjectPath {
+        ObjectPath::from_iter([Self::PREFIX, &format!("{first_lsn:016}")])
+    }
+
     pub fn get_upload_order(&self) -> (UploadId, Lsn, Lsn) {
         (self.upload_id, self.first_lsn, self.last_lsn)
     }

@@ -11,7 +11,7 @@ use waybill_wal::{LogPosition, Lsn};
 
 use crate::inventory::{Inventory, LogPath};
 use crate::objects::{CheckpointObject, LogObject, Object, TableKey, TableObject, UploadId};
-use crate::{Repository, RestorableRange, is_corruption};
+use crate::{Repository, RestorableRange, ignore_corruption, is_corruption};
 
 /// Bounds the length of an error message.
 const MAX_DESCRIBED_DEFECT_COUNT: usize = 5;
@@ -33,6 +33,12 @@ impl RestorePlan {
     /// Returns the part of the path that recovery from the checkpoint needs.
     pub fn get_needed_spans(&self) -> &[(LogObject, Lsn)] {
         (self.path).get_spans_after(self.checkpoint.pin.replay_after.lsn)
+    }
+
+    /// Returns the first LSN of the log objects from which this end, or a later one, can be planned.
+    pub fn get_listing_lsn(&self) -> Lsn {
+        let first_span = self.get_needed_spans().first().or(self.path.spans.last());
+        first_span.map_or(self.path.end_lsn, |(object, _)| object.first_lsn)
     }
 
     pub async fn read_end_position(&self, repository: &Repository) -> Result<LogPosition> {
@@ -78,6 +84,70 @@ impl Planner {
             tables,
             defects,
         })
+    }
+
+    /// Plans the end of the backup from the log objects that start at or after `listing_lsn`, so that
+    /// the cost does not grow with the history. Returns `None` if those do not lead to the newest
+    /// upload, or if that is before `min_lsn`; a full listing then decides. The plan has no table
+    /// files.
+    pub async fn plan_recent_end(
+        repository: &Repository,
+        excluded: &HashSet<ObjectPath>,
+        listing_lsn: Lsn,
+        min_lsn: Lsn,
+    ) -> Result<Option<(Self, RestorePlan)>> {
+        let checkpoints = repository.list_objects(excluded).await?.objects;
+        let log = repository.list_log_from(listing_lsn, excluded).await?;
+        let inventory = Inventory::new(log.objects, checkpoints);
+        let Some(path) = inventory
+            .find_newest_path()
+            .filter(|path| path.end_lsn >= min_lsn)
+        else {
+            return Ok(None);
+        };
+        let Some(object) = inventory.list_usable_checkpoints(&path).pop() else {
+            return Ok(None);
+        };
+        let Some(pin) = ignore_corruption(repository.read_checkpoint(&object).await)? else {
+            return Ok(None);
+        };
+        let planner = Self {
+            repository: repository.clone(),
+            inventory,
+            unusable_paths: Vec::new(),
+            tables: HashMap::new(),
+            defects: Vec::new(),
+        };
+        let tables = Vec::new();
+        let checkpoint = CompleteCheckpoint {
+            object,
+            pin,
+            tables,
+        };
+        Ok(Some((planner, RestorePlan { checkpoint, path })))
+    }
+
+    /// Plans the end of the backup, unless that is before `min_lsn`. With `listing_lsn`, the planner
+    /// may know only the objects that [`Self::plan_recent_end`] lists, and the plan's table files.
+    pub async fn load_with_end(
+        repository: &Repository,
+        excluded: &HashSet<ObjectPath>,
+        listing_lsn: Option<Lsn>,
+        min_lsn: Lsn,
+    ) -> Result<(Self, Option<RestorePlan>)> {
+        if let Some(lsn) = listing_lsn
+            && let Some((mut planner, plan)) =
+                Self::plan_recent_end(repository, excluded, lsn, min_lsn).await?
+        {
+            let CompleteCheckpoint { object, pin, .. } = plan.checkpoint;
+            planner.tables = repository.find_tables(&pin.checkpoint, excluded).await?;
+            if let Ok(checkpoint) = planner.add_tables(object, pin) {
+                return Ok((planner, Some(RestorePlan { checkpoint, ..plan })));
+            }
+        }
+        let mut planner = Self::load(repository, excluded).await?;
+        let plan = planner.plan_end(min_lsn).await?;
+        Ok((planner, plan))
     }
 
     /// Plans the end of the backup, unless that is before `min_lsn`.
@@ -146,7 +216,8 @@ impl Planner {
         &mut self,
         object: CheckpointObject,
     ) -> Result<Option<CompleteCheckpoint>> {
-        match self.read_complete_checkpoint(object).await {
+        let pin = self.repository.read_checkpoint(&object).await;
+        match pin.and_then(|pin| self.add_tables(object, pin)) {
             Err(error) if is_corruption(&error) => {
                 self.defects.push(error.to_string());
                 self.inventory.checkpoints.retain(|other| *other != object);
@@ -184,11 +255,11 @@ impl Planner {
         Ok(None)
     }
 
-    async fn read_complete_checkpoint(
+    fn add_tables(
         &self,
         object: CheckpointObject,
+        pin: CheckpointPin,
     ) -> Result<CompleteCheckpoint> {
-        let pin = self.repository.read_checkpoint(&object).await?;
         let mut tables = Vec::new();
         for file in pin.checkpoint.get_files() {
             let Some(&table) = self.tables.get(&(&file).into()) else {

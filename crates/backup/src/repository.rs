@@ -3,11 +3,13 @@
 //! ```text
 //! database          the id of the database
 //! head              a frame that the backup has reached
+//! audit             what the last audit has verified
 //! gap               a gap that no backup has ended with yet
 //! log/NAME          frames
 //! checkpoints/NAME  a manifest
 //! tables/NAME       a table file
 //! leases/NAME       the current writer
+//! pins/NAME         the checkpoints that running restores need
 //! removals/NAME     objects that a writer is about to remove
 //! offsets/NUMBER    how far the LSNs of removed objects were ahead of the clock
 //! damaged/...       objects that failed verification
@@ -24,6 +26,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path as ObjectPath;
 use object_store::{GetResult, ObjectMeta, ObjectStoreExt};
@@ -163,21 +166,35 @@ impl Repository {
         &self,
         excluded_paths: &HashSet<ObjectPath>,
     ) -> Result<Listing<T>> {
-        let (mut objects, mut damaged) = (Vec::new(), Vec::new());
-        let mut entries = self.location.store.list(Some(&T::PREFIX.into()));
-        while let Some(entry) = entries.try_next().await? {
-            match T::from_listing(&entry).filter(|_| !excluded_paths.contains(&entry.location)) {
-                Some(object)
-                    if object
-                        .get_length()
-                        .is_some_and(|length| length != entry.size) =>
-                {
-                    damaged.push((entry.location, entry.size));
-                }
-                object => objects.extend(object),
-            }
-        }
-        Ok(Listing { objects, damaged })
+        let entries = self.location.store.list(Some(&T::PREFIX.into()));
+        collect_listing(entries, excluded_paths, |_| true).await
+    }
+
+    /// As [`Self::list_objects`], for the log objects that start at or after `first_lsn`.
+    pub(crate) async fn list_log_from(
+        &self,
+        first_lsn: Lsn,
+        excluded_paths: &HashSet<ObjectPath>,
+    ) -> Result<Listing<LogObject>> {
+        let offset = LogObject::get_listing_offset(first_lsn);
+        let entries =
+            (self.location.store).list_with_offset(Some(&LogObject::PREFIX.into()), &offset);
+        // Some S3 services ignore the offset.
+        let is_selected = |object: &LogObject| object.first_lsn >= first_lsn;
+        collect_listing(entries, excluded_paths, is_selected).await
+    }
+
+    /// Returns the newest upload of each file of `checkpoint` that has one. It keeps no other name
+    /// in memory.
+    pub(crate) async fn find_tables(
+        &self,
+        checkpoint: &Checkpoint,
+        excluded_paths: &HashSet<ObjectPath>,
+    ) -> Result<HashMap<TableKey, TableObject>> {
+        let keys: HashSet<_> = checkpoint.get_files().iter().map(TableKey::from).collect();
+        let entries = self.location.store.list(Some(&TableObject::PREFIX.into()));
+        let is_selected = |object: &TableObject| keys.contains(&object.key);
+        Ok((collect_listing(entries, excluded_paths, is_selected).await?).index_tables())
     }
 
     /// Returns the verified frames of `object`.
@@ -292,4 +309,26 @@ impl Repository {
         }
         error.into()
     }
+}
+
+async fn collect_listing<T: Object>(
+    mut entries: BoxStream<'_, object_store::Result<ObjectMeta>>,
+    excluded_paths: &HashSet<ObjectPath>,
+    is_selected: impl Fn(&T) -> bool,
+) -> Result<Listing<T>> {
+    let (mut objects, mut damaged) = (Vec::new(), Vec::new());
+    while let Some(entry) = entries.try_next().await? {
+        let object = T::from_listing(&entry).filter(|_| !excluded_paths.contains(&entry.location));
+        match object.filter(&is_selected) {
+            Some(object)
+                if object
+                    .get_length()
+                    .is_some_and(|length| length != entry.size) =>
+            {
+                damaged.push((entry.location, entry.size));
+            }
+            object => objects.extend(object),
+        }
+    }
+    Ok(Listing { objects, damaged })
 }

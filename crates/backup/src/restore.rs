@@ -20,11 +20,14 @@ use waybill_store::install_checkpoint;
 use waybill_vfs::SharedFileSystem;
 use waybill_wal::{DatabaseId, LogPosition, Lsn};
 
+use crate::audit::AuditRecord;
 use crate::file_receiver::CheckpointDirectory;
 use crate::inventory::Inventory;
 use crate::log_copy::LogCopy;
 use crate::objects::{LogObject, Object};
+use crate::pins::RestorePin;
 use crate::planner::{CompleteCheckpoint, Planner, RestorePlan};
+use crate::repository::Head;
 use crate::time_target::{find_last_commit, find_lsn_at_time};
 use crate::{Repository, convert_to_unix_us, format_unix_us, ignore_corruption};
 
@@ -88,8 +91,29 @@ pub async fn restore_database(
     options: DatabaseOptions,
 ) -> Result<RestoreReport> {
     let head = repository.require_head().await?;
-    let mut planner = Planner::load(repository, &HashSet::new()).await?;
-    // After the listing, because retention records the offset before it removes objects.
+    let mut pin = RestorePin::acquire(repository, 0).await;
+    let restore = Restore {
+        repository,
+        file_system,
+        directory,
+        database_id: DatabaseId(rand::random()),
+    };
+    let result = run_restore(&restore, target, head, &mut pin, options).await;
+    pin.release().await;
+    result
+}
+
+async fn run_restore(
+    restore: &Restore<'_>,
+    target: RestoreTarget,
+    head: Head,
+    pin: &mut RestorePin,
+    options: DatabaseOptions,
+) -> Result<RestoreReport> {
+    let repository = restore.repository;
+    let (planner, plan) = plan_restore(repository, target, head.position.lsn).await?;
+    pin.raise_lsn(plan.checkpoint.object.position_lsn).await;
+    // After the listing, because a backup records the offset of objects before it removes or skips them.
     let recorded_offset = repository.read_lsn_offset().await?;
     let now_us = convert_to_unix_us(SystemTime::now());
     let jump_lsn = choose_jump_lsn(
@@ -98,15 +122,12 @@ pub async fn restore_database(
         head.position.lsn,
         now_us,
     )?;
-    let plan = plan_restore(&mut planner, target, head.position.lsn).await?;
     let path = &plan.path;
-    let primary = NewPrimary::begin(file_system, directory, NodeId(rand::random()))?;
-    let restore = Restore {
-        repository,
-        file_system,
-        directory,
-        database_id: DatabaseId(rand::random()),
-    };
+    let primary = NewPrimary::begin(
+        restore.file_system,
+        restore.directory,
+        NodeId(rand::random()),
+    )?;
     let result = async {
         restore.download_checkpoint(&plan.checkpoint).await?;
         restore.download_log(&plan, head.position).await?;
@@ -137,7 +158,7 @@ pub async fn restore_database(
 /// The backup cannot know how far the old history went, or whether it was restored before. The
 /// clock has passed both, because it advances faster than any log. If archived LSNs were ahead of
 /// the clock, as after a lossy promotion of a restored database, their largest offset is added.
-/// `recorded_offset` is that of the objects which retention has removed.
+/// `recorded_offset` is that of the objects which are not in `inventory`.
 fn choose_jump_lsn(
     inventory: &Inventory,
     recorded_offset: u64,
@@ -173,23 +194,30 @@ fn choose_jump_lsn(
 }
 
 async fn plan_restore(
-    planner: &mut Planner,
+    repository: &Repository,
     target: RestoreTarget,
     head_lsn: Lsn,
-) -> Result<RestorePlan> {
+) -> Result<(Planner, RestorePlan)> {
+    let excluded = &HashSet::new();
+    let (mut planner, mut plan) = match target {
+        RestoreTarget::Latest => {
+            let listing_lsn = AuditRecord::read(repository).await?.listing_lsn;
+            Planner::load_with_end(repository, excluded, listing_lsn, head_lsn).await?
+        }
+        _ => (Planner::load(repository, excluded).await?, None),
+    };
     let lsn = match target {
         RestoreTarget::Latest => None,
         RestoreTarget::Lsn(lsn) => Some(lsn),
         RestoreTarget::Time(time) => {
-            Some(find_lsn_at_time(planner, convert_to_unix_us(time)).await?)
+            Some(find_lsn_at_time(&mut planner, convert_to_unix_us(time)).await?)
         }
     };
-    let plan = match lsn {
-        Some(lsn) => planner.plan_lsn(lsn).await?,
-        None => planner.plan_end(head_lsn).await?,
-    };
+    if let Some(lsn) = lsn {
+        plan = planner.plan_lsn(lsn).await?;
+    }
     if let Some(plan) = plan {
-        return Ok(plan);
+        return Ok((planner, plan));
     }
     let contents = planner.describe_contents().await?;
     if let Some(lsn) = lsn.filter(|&lsn| lsn != head_lsn) {
@@ -254,15 +282,8 @@ impl Restore<'_> {
             last_lsn = path.end_lsn,
             "downloading the log"
         );
-        let spans = plan.get_needed_spans();
-        let downloads = stream::iter(spans).map(async |(object, last_lsn)| {
-            let batch = self.repository.read_frames(object).await?;
-            anyhow::Ok(batch.split_after(*last_lsn).0.split_after(start.lsn).1)
-        });
-        let mut batches = downloads.buffered(MAX_CONCURRENT_DOWNLOAD_COUNT);
-        while let Some(batch) = batches.try_next().await? {
-            log.append_batch(batch)?;
-        }
+        let append = |batch| Ok(log.append_batch(batch)?);
+        self.repository.read_log(path, start.lsn, append).await?;
         log.finish()?;
         Ok(())
     }

@@ -1,44 +1,76 @@
-//! Chooses the objects that `--keep-checkpoints` removes.
+//! Chooses the objects that `--keep-checkpoints` and `--keep-time` remove.
 
 use std::collections::HashSet;
+use std::num::NonZeroUsize;
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use object_store::path::Path as ObjectPath;
+use waybill_wal::Lsn;
 
 use crate::archive::FailedAudit;
 use crate::audit::{PassedAudit, audit_checkpoint};
+use crate::convert_to_unix_us;
 use crate::objects::{CheckpointObject, Object};
+use crate::pins::find_pinned_lsn;
 use crate::planner::Planner;
 use crate::writer::Writer;
 
-/// Removes all but the newest `checkpoint_count` complete checkpoints, and the objects that only
-/// they needed. No checkpoint may be uploaded meanwhile: its table files would look unused.
+/// The checkpoints to keep. One that either setting keeps stays, and without any setting all do.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Retention {
+    /// Keeps this many of the newest.
+    pub checkpoint_count: Option<NonZeroUsize>,
+    /// Keeps those that a restore of any time within this period needs.
+    pub time: Option<Duration>,
+}
+
+impl Retention {
+    pub(crate) fn is_enabled(&self) -> bool {
+        self.checkpoint_count.is_some() || self.time.is_some()
+    }
+
+    /// Returns whether `kept_count` checkpoints suffice, the oldest of which has `age`.
+    fn is_satisfied(&self, kept_count: usize, age: Duration) -> bool {
+        self.checkpoint_count
+            .is_none_or(|count| kept_count >= count.get())
+            && self.time.is_none_or(|time| age >= time)
+    }
+}
+
+/// Removes the complete checkpoints that neither `retention` nor a running restore needs, and the
+/// objects that only they needed. No checkpoint may be uploaded meanwhile: its table files would
+/// look unused. Returns the LSN through which the log may have been removed.
 ///
 /// A checkpoint stays if the end or the oldest kept checkpoint has damage that it does not share.
 pub async fn remove_old_objects(
     writer: &Writer,
-    audit: PassedAudit,
-    checkpoint_count: usize,
+    audit: &mut PassedAudit,
+    retention: Retention,
     spool_parent: &Path,
-) -> Result<()> {
+) -> Result<Lsn> {
     let PassedAudit {
-        mut planner,
+        planner,
         plan,
         read_paths,
         ..
     } = audit;
-    (writer.record_lsn_offset(planner.inventory.get_lsn_offset())).await?;
+    let pinned_lsn = find_pinned_lsn(&writer.repository).await?;
+    let (now_us, mut is_satisfied) = (convert_to_unix_us(SystemTime::now()), false);
     let mut unused_tables = planner.tables.clone();
     let mut start_lsn = plan.checkpoint.object.replay_after_lsn;
     // Two nodes' checkpoints of one state count once, or they would displace an older state.
     let mut kept_lsns = HashSet::new();
     let (mut old_checkpoints, mut oldest_kept) = (Vec::new(), None);
     for object in planner.inventory.rank_checkpoints(&plan.path) {
-        if kept_lsns.len() == checkpoint_count || kept_lsns.contains(&object.position_lsn) {
+        let is_pinned = pinned_lsn.is_some_and(|lsn| lsn <= object.position_lsn);
+        if !is_pinned && (is_satisfied || kept_lsns.contains(&object.position_lsn)) {
             old_checkpoints.push(object);
         } else if let Some(checkpoint) = planner.load_checkpoint(object).await? {
             kept_lsns.insert(object.position_lsn);
+            let age = Duration::from_micros(now_us.saturating_sub(object.upload_time_us));
+            is_satisfied |= retention.is_satisfied(kept_lsns.len(), age);
             start_lsn = start_lsn.min(object.replay_after_lsn);
             for (_, table) in &checkpoint.tables {
                 unused_tables.remove(&table.key);
@@ -46,8 +78,8 @@ pub async fn remove_old_objects(
             oldest_kept = Some(checkpoint);
         }
     }
-    if let Some(mut skipped_paths) = find_shared_tables(&mut planner, &old_checkpoints).await? {
-        skipped_paths.extend(read_paths);
+    if let Some(mut skipped_paths) = find_shared_tables(planner, &old_checkpoints).await? {
+        skipped_paths.extend(read_paths.drain());
         let (newest, spans) = (&plan.checkpoint, plan.get_needed_spans());
         ensure!(
             audit_checkpoint(writer, newest, spans, &skipped_paths, spool_parent).await?,
@@ -58,7 +90,7 @@ pub async fn remove_old_objects(
             && !audit_checkpoint(writer, oldest, &[], &skipped_paths, spool_parent).await?
         {
             // It is now incomplete, so the next call keeps an older checkpoint instead.
-            return Ok(());
+            return Ok(0);
         }
     }
     let mut old_paths: Vec<_> = old_checkpoints.iter().map(Object::get_path).collect();
@@ -66,8 +98,12 @@ pub async fn remove_old_objects(
     let old_log = log_objects.filter(|object| object.last_lsn <= start_lsn);
     old_paths.extend(old_log.map(Object::get_path));
     old_paths.extend(unused_tables.values().map(Object::get_path));
-    old_paths.extend(planner.unusable_paths);
-    writer.remove_objects(old_paths).await
+    // A restore may have planned with an upload that has been superseded since.
+    if pinned_lsn.is_none() {
+        old_paths.append(&mut planner.unusable_paths);
+    }
+    writer.remove_objects(old_paths).await?;
+    Ok(start_lsn)
 }
 
 /// Returns the table files that all complete `checkpoints` need, or `None` if none is complete.

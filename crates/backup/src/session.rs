@@ -13,6 +13,7 @@ use waybill_replication::{CopyError, CopyEvent, CopyStream, OfferedCheckpoint};
 use waybill_wal::{LogPosition, Lsn};
 
 use crate::archive::{Archive, RestorableEnd};
+use crate::checkpoint_schedule::CheckpointSchedule;
 use crate::checkpoint_upload::CheckpointUpload;
 use crate::clock_check::ClockCheck;
 use crate::continuity::{
@@ -79,7 +80,7 @@ pub struct Backup<'a> {
     pub sources: Sources,
     pub options: &'a BackupOptions,
     pub is_stopped: watch::Receiver<bool>,
-    pub last_checkpoint_time: Option<Instant>,
+    pub schedule: CheckpointSchedule,
     /// The nodes that have failed since one was last current.
     pub recent_failure_count: usize,
     /// The last of those failures, by address.
@@ -191,7 +192,8 @@ impl Backup<'_> {
             );
         }
         let end = self.archive.end;
-        let includes_checkpoint = self.is_checkpoint_due()?;
+        let includes_checkpoint = self.is_checkpoint_due()?
+            && (end.is_none() || self.schedule.accept_source(address, Instant::now()));
         let after = end.map(|end| end.position);
         let (mut stream, mut offered) = self
             .open_stream(address, after, includes_checkpoint)
@@ -238,11 +240,11 @@ impl Backup<'_> {
         // Another node's checkpoint can be older than the archived log, and so of no use.
         if (offered.take_if(|offered| Some(offered.offer.replay_after.lsn) < start_lsn)).is_some() {
             stream.release_checkpoint();
-            self.last_checkpoint_time = Some(Instant::now());
+            self.schedule.record_checkpoint(address, Instant::now());
         }
         let (writer, spool_parent) = (&self.archive.writer, &self.options.spool_directory);
         let checkpoint = match offered {
-            Some(offered) => Some(CheckpointUpload::start(writer, offered, spool_parent).await?),
+            Some(offered) => Some(CheckpointUpload::start(writer, offered, spool_parent)?),
             None => None,
         };
         Ok(Session {
@@ -306,6 +308,8 @@ impl Backup<'_> {
         let Some(offered) = offered.filter(|_| stream.get_position() != position) else {
             return Ok(position.lsn);
         };
+        // The check reads objects that a merge would remove.
+        self.archive.wait_for_maintenance().await?;
         let is_same_database = self.archive.database_id.is_some();
         let check = check_continuity(
             &self.archive.writer,
@@ -381,7 +385,7 @@ impl Backup<'_> {
                 && checkpoint.has_stored_all_files()?
                 && checkpoint.offer.checkpoint_position.lsn <= committed_lsn
             {
-                self.finish_checkpoint(session).await?;
+                self.finish_checkpoint(session, address).await?;
             }
             if let Some(checkpoint) = &mut session.checkpoint {
                 checkpoint.request_files(&session.stream);
@@ -399,6 +403,10 @@ impl Backup<'_> {
             let required_lsn = freshness.get_required_lsn();
             let is_checkpoint_due = self.is_checkpoint_due()?;
             let is_current = has_caught_up && required_lsn.is_some_and(|lsn| lsn <= committed_lsn);
+            // The first report must not wait for a long `log_interval`.
+            if is_continuous && is_current && !freshness.is_stale() && self.covered_time.is_none() {
+                session.log.flush().await?;
+            }
             if is_continuous
                 && session.start_lsn.is_some()
                 && let Some(covered_time) = self.covered_time
@@ -407,15 +415,25 @@ impl Backup<'_> {
                 next_report_time = Instant::now() + REPORT_INTERVAL;
                 let status = BackupStatus {
                     log_interval: Some(self.options.log_interval),
+                    lease_generation: Some(self.archive.writer.lease.generation),
                     ..self.get_status(session.log.archived.lsn, covered_time)
                 };
                 let connector = self.sources.connector.clone();
-                tokio::spawn(report_backup(connector, address.to_owned(), status));
+                let report = report_backup(connector, address.to_owned(), status);
+                let writer = self.archive.writer.clone();
+                tokio::spawn(async move { report.await.then(|| writer.lease.record_report()) });
             }
             if is_current && (!is_continuous || checkpoint_request.try_join_next().is_some()) {
                 return Ok(());
             }
             if is_current && is_checkpoint_due && checkpoint_request.is_empty() {
+                if self
+                    .schedule
+                    .get_awaited_source(Instant::now())
+                    .is_some_and(|source| source != address)
+                {
+                    return Ok(());
+                }
                 let connector = self.sources.connector.clone();
                 checkpoint_request.spawn(request_checkpoint(connector, address.to_owned()));
             }
@@ -433,6 +451,7 @@ impl Backup<'_> {
             lsn,
             age: covered_time.elapsed(),
             log_interval: None,
+            lease_generation: None,
             gap_lsn: self.get_gap().map(|gap| gap.last_lsn),
         }
     }
@@ -442,7 +461,7 @@ impl Backup<'_> {
         self.archive.gap.filter(|_| !self.options.allows_gaps)
     }
 
-    async fn finish_checkpoint(&mut self, session: &mut Session) -> Result<()> {
+    async fn finish_checkpoint(&mut self, session: &mut Session, address: &str) -> Result<()> {
         let checkpoint = session.checkpoint.take().expect("it is complete");
         session.stream.release_checkpoint();
         session.log.flush().await?;
@@ -454,7 +473,7 @@ impl Backup<'_> {
         let lsn = checkpoint.write_manifest().await?;
         session.start_lsn.get_or_insert(offer.replay_after.lsn);
         self.advance_end(session).await?;
-        self.last_checkpoint_time = Some(Instant::now());
+        self.schedule.record_checkpoint(address, Instant::now());
         self.report.table_bytes += new_bytes;
         tracing::info!(lsn, new_bytes, "stored a checkpoint");
         self.is_maintenance_due = self.options.is_continuous;
@@ -479,9 +498,7 @@ impl Backup<'_> {
 
     /// Also returns the error of maintenance, beside which no checkpoint may be uploaded.
     fn is_checkpoint_due(&mut self) -> Result<bool> {
-        Ok(!self.archive.poll_maintenance()?
-            && (self.last_checkpoint_time)
-                .is_none_or(|time| time.elapsed() >= self.options.checkpoint_interval))
+        Ok(!self.archive.poll_maintenance()? && self.schedule.is_due(Instant::now()))
     }
 }
 
@@ -497,25 +514,27 @@ mod tests {
         let repository = Repository::create(directory.path().to_str().unwrap()).await?;
         let silent_listener = std::net::TcpListener::bind("127.0.0.1:0")?;
         let address = silent_listener.local_addr()?.to_string();
+        let sources = Sources {
+            addresses: vec![address.clone()],
+            listed_count: 1,
+            database_id: Err(String::new()),
+            connector: Default::default(),
+        };
         let mut backup = Backup {
-            archive: Archive::load(Writer::open(&repository).await?.into()).await?,
-            sources: Sources {
-                addresses: vec![address.clone()],
-                listed_count: 1,
-                database_id: Err(String::new()),
-                connector: Default::default(),
-            },
+            archive: Archive::load(Writer::open(&repository, &sources).await?.into()).await?,
+            sources,
             options: &BackupOptions {
                 is_continuous: true,
                 log_interval: Duration::MAX,
                 checkpoint_interval: Duration::MAX,
-                kept_checkpoint_count: None,
+                retention: Default::default(),
+                audit_period: Duration::MAX,
                 allows_gaps: false,
                 stall_timeout: Duration::MAX,
                 spool_directory: directory.path().to_owned(),
             },
             is_stopped: watch::channel(false).1,
-            last_checkpoint_time: None,
+            schedule: CheckpointSchedule::new(Duration::MAX, None),
             recent_failure_count: 0,
             last_failures: HashMap::new(),
             last_current_address: None,

@@ -44,6 +44,11 @@ pub async fn find_lsn_at_time(planner: &mut Planner, time_us: u64) -> Result<Lsn
     }
 }
 
+/// Returns whether a commit at `time_us` in `object` shows that the primary's clock was ahead.
+pub fn is_ahead_of_upload(time_us: u64, object: &LogObject) -> bool {
+    time_us > object.modified_time_us + CLOCK_TOLERANCE_US
+}
+
 /// Returns the last commit on `path`.
 pub async fn find_last_commit(repository: &Repository, path: &LogPath) -> Result<Option<Commit>> {
     for (object, last_lsn) in (path.spans.iter().rev()).filter(|span| span.0.max_time_us > 0) {
@@ -87,7 +92,7 @@ async fn separate_commits(planner: &Planner, time_us: u64) -> Result<Result<Lsn,
     if earlier.is_some_and(|earlier| earlier.lsn > later.lsn) {
         return refuse("the commit times are out of order");
     }
-    if later.time_us > objects[index].modified_time_us + CLOCK_TOLERANCE_US {
+    if is_ahead_of_upload(later.time_us, &objects[index]) {
         return refuse("the primary's clock was ahead of the repository's");
     }
     let Some(earlier) = earlier.filter(|earlier| earlier.lsn > path.get_start_lsn()) else {

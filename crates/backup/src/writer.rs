@@ -23,10 +23,11 @@ use waybill_wal::DatabaseId;
 
 use crate::lease::Lease;
 use crate::objects::{CheckpointObject, LogObject, Object, TableObject, UploadId};
+use crate::pins::PINS;
 use crate::planner::Planner;
 use crate::progress::ProgressMonitor;
 use crate::repository::{DATABASE, GAP, Gap, HEAD, Head, Listing, OFFSETS};
-use crate::{Repository, ignore_corruption};
+use crate::{Repository, Sources, ignore_corruption};
 
 const REMOVALS: &str = "removals";
 const DAMAGED: &str = "damaged";
@@ -57,8 +58,8 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub async fn open(repository: &Repository) -> Result<Self> {
-        let lease = Lease::acquire(repository).await?;
+    pub async fn open(repository: &Repository, sources: &Sources) -> Result<Self> {
+        let lease = Lease::acquire(repository, sources).await?;
         let mut removals = Removals::default();
         for entry in repository.list_prefix(REMOVALS).await? {
             let paths = repository.read_record(&entry.location, |paths: Vec<String>| paths);
@@ -68,7 +69,7 @@ impl Writer {
             (removals.object_paths).extend(paths.into_iter().map(ObjectPath::from));
             removals.announcement_paths.push(entry.location);
         }
-        repository.location.restrict_access(&OBJECT_PREFIXES);
+        repository.location.create_prefix(PINS)?;
         for prefix in OBJECT_PREFIXES {
             repository.location.remove_partial_uploads(prefix)?;
         }
@@ -88,16 +89,26 @@ impl Writer {
         }
     }
 
+    /// Returns the objects that a writer may be removing.
+    pub fn get_excluded_paths(&self) -> HashSet<ObjectPath> {
+        self.removals.lock().object_paths.clone()
+    }
+
     /// Lists the objects of one kind that no writer may be removing.
     pub async fn list_objects<T: Object>(&self) -> Result<Listing<T>> {
-        let excluded_paths = self.removals.lock().object_paths.clone();
-        self.repository.list_objects(&excluded_paths).await
+        self.repository
+            .list_objects(&self.get_excluded_paths())
+            .await
     }
 
     /// Returns a planner for the objects that no writer may be removing.
     pub async fn load_planner(&self) -> Result<Planner> {
-        let excluded_paths = self.removals.lock().object_paths.clone();
-        Planner::load(&self.repository, &excluded_paths).await
+        Planner::load(&self.repository, &self.get_excluded_paths()).await
+    }
+
+    /// Makes the objects of earlier releases private.
+    pub fn restrict_access(&self) {
+        self.repository.location.restrict_access(&OBJECT_PREFIXES);
     }
 
     /// Must precede all other objects, so that those of an unfinished first backup never mix with
@@ -131,6 +142,7 @@ impl Writer {
         let (store, path) = (&self.repository.location.upload_store, object.get_path());
         store.put(&path, bytes.into()).await?;
         self.progress.record_progress();
+        self.lease.record_upload();
         Ok(())
     }
 
@@ -157,6 +169,7 @@ impl Writer {
                 async {
                     sending?.await?;
                     self.progress.record_progress();
+                    self.lease.record_upload();
                     anyhow::Ok(())
                 }
             });
@@ -180,10 +193,16 @@ impl Writer {
     /// Hides a damaged object from restores and backups, and keeps it for the operator.
     pub async fn quarantine_object(&self, path: &ObjectPath) -> Result<()> {
         let target = ObjectPath::from(format!("{DAMAGED}/{path}"));
-        match self.repository.location.store.rename(path, &target).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(()),
-            result => Ok(result?),
+        match self.repository.location.store.copy(path, &target).await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(()),
+            result => result?,
         }
+        if let Err(error) = self.repository.remove_paths(vec![path.clone()]).await {
+            tracing::debug!("cannot remove {path}: {error:#}");
+            // Backups then upload it again, and restores prefer that upload.
+            self.announce_removal(vec![path.clone()]).await?;
+        }
+        Ok(())
     }
 
     /// Removes `paths`, and completes all earlier removals.

@@ -18,7 +18,9 @@ use waybill_protocol::encode_request;
 
 use crate::resolver::Resolver;
 use crate::tls::{add_receive_buffer, load_client_config};
-use crate::{LoadError, Password, Stream, create_closed_error, create_timeout_error, get_host};
+use crate::{
+    LoadError, Password, Stream, WatchedFile, create_closed_error, create_timeout_error, get_host,
+};
 
 const MAX_STATUS_BYTES: usize = 512;
 /// An address of a name gets this long before the next one is tried beside it, as in RFC 8305.
@@ -37,9 +39,28 @@ struct Credentials {
     password: Option<Password>,
     tls: Option<Arc<ClientConfig>>,
     allows_clear_text: bool,
+    password_file: Option<WatchedFile>,
+    ca_file: Option<WatchedFile>,
 }
 
 impl Credentials {
+    /// An invalid file, such as one that is being written, leaves the previous contents in use.
+    fn reload_files(&mut self) {
+        if let Some(path) = self
+            .password_file
+            .as_mut()
+            .and_then(WatchedFile::take_change)
+            && let Ok(passwords) = Password::load_all(Some(path), "")
+        {
+            self.password = passwords.into_iter().next();
+        }
+        if let Some(path) = self.ca_file.as_mut().and_then(WatchedFile::take_change)
+            && let Ok(config) = load_client_config(path)
+        {
+            self.tls = Some(config);
+        }
+    }
+
     fn is_limited_to_loopback(&self) -> bool {
         self.password.is_some() && self.tls.is_none() && !self.allows_clear_text
     }
@@ -68,6 +89,15 @@ impl Connector {
     /// If `is_allowed`, sends the password without TLS also to other machines.
     pub fn with_insecure_no_tls(self, is_allowed: bool) -> Self {
         self.with_change(|credentials| credentials.allows_clear_text = is_allowed)
+    }
+
+    /// Before each connection, reads the first password of `password_file` and the certificates of
+    /// `ca_file` again if they have changed.
+    pub fn with_watched_files(self, password_file: Option<&Path>, ca_file: Option<&Path>) -> Self {
+        self.with_change(|credentials| {
+            credentials.password_file = password_file.map(WatchedFile::new);
+            credentials.ca_file = ca_file.map(WatchedFile::new);
+        })
     }
 
     /// Leaves the earlier clones unchanged.
@@ -124,6 +154,7 @@ impl Connector {
     }
 
     async fn run_steps(&self, address: &str, step: &mut &str) -> io::Result<Box<dyn Stream>> {
+        self.credentials.write().reload_files();
         *step = "name resolution";
         let socket_addresses = self.resolve(address).await?;
         *step = "the TCP handshake";

@@ -9,6 +9,7 @@ mod resolver;
 mod socket_holder;
 mod tls;
 mod tls_socket;
+mod watched_file;
 
 use std::any::Any;
 use std::io;
@@ -25,6 +26,7 @@ pub use password::{MAX_PASSWORD_BYTES, Password};
 pub use socket_holder::start_socket_holder;
 pub use tls::{TlsAcceptor, install_default_tls_provider};
 pub use tls_socket::TlsSocket;
+pub use watched_file::WatchedFile;
 
 /// An open connection, with or without TLS.
 pub trait Stream: Any + AsyncRead + AsyncWrite + Send + Unpin {}

@@ -15,6 +15,8 @@ pub struct BackupStatus {
     pub log_interval: Option<Duration>,
     /// The last frame of a gap in the archived log.
     pub gap_lsn: Option<u64>,
+    /// The lease that a running backup holds in its repository.
+    pub lease_generation: Option<u64>,
 }
 
 impl Arguments<'_> {
@@ -29,6 +31,7 @@ impl Arguments<'_> {
             age: Duration::from_millis(take_option("AGE")?.unwrap_or(0)),
             log_interval: take_option("INTERVAL")?.map(Duration::from_millis),
             gap_lsn: take_option("GAP")?,
+            lease_generation: take_option("LEASE")?,
         })
     }
 }

@@ -60,6 +60,8 @@ pub fn list_info_fields(
             ("backup_lsn", status.lsn),
             ("backup_age_s", (status.age + time.elapsed()).as_secs()),
             ("backup_gap_lsn", status.gap_lsn.unwrap_or(0)),
+            ("backup_lease", status.lease_generation.unwrap_or(0)),
+            ("backup_report_ms", time.elapsed().as_millis() as u64),
         ]
         .into_iter()
         .chain(interval.map(|seconds| ("backup_interval_s", seconds)))

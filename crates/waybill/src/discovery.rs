@@ -84,7 +84,9 @@ impl CredentialOptions {
 
     /// Loads the password and the trusted certificates.
     pub fn load_connector(&self) -> Result<Connector> {
-        let mut connector = Connector::default().with_insecure_no_tls(self.insecure_no_tls);
+        let mut connector = Connector::default()
+            .with_insecure_no_tls(self.insecure_no_tls)
+            .with_watched_files(self.password_file.as_deref(), self.tls_ca.as_deref());
         if let Some(ca_file) = &self.tls_ca {
             connector = connector.with_tls(ca_file)?;
         }

@@ -12,7 +12,7 @@ use futures_util::FutureExt;
 use rustix::fs::Mode;
 use rustix::process::umask;
 use tokio::sync::watch;
-use waybill_backup::{BackupOptions, Repository, run_backup};
+use waybill_backup::{BackupOptions, Repository, Retention, run_backup};
 
 use crate::discovery::AddressOptions;
 use crate::ownership::reject_other_owner;
@@ -35,6 +35,12 @@ pub struct Options {
     /// Remove all but the newest COUNT checkpoints, and the log before them [default: keep everything]
     #[arg(long, value_name = "COUNT")]
     keep_checkpoints: Option<NonZeroUsize>,
+    /// Remove what no restore of a time within this period needs, unless --keep-checkpoints keeps it.
+    #[arg(long, value_name = "DURATION", value_parser = parse_interval)]
+    keep_time: Option<Duration>,
+    /// Read each object that the end of the backup needs again once in this time. 0s reads all now.
+    #[arg(long, value_name = "DURATION", default_value = "30d", value_parser = parse_interval)]
+    audit_period: Duration,
     /// Succeed also if no node still has the log since the previous backup.
     #[arg(long)]
     allow_gaps: bool,
@@ -63,7 +69,11 @@ pub async fn run(options: Options) -> Result<ExitCode> {
         is_continuous: options.continuous,
         log_interval: options.log_interval,
         checkpoint_interval: options.checkpoint_interval,
-        kept_checkpoint_count: options.keep_checkpoints,
+        retention: Retention {
+            checkpoint_count: options.keep_checkpoints,
+            time: options.keep_time,
+        },
+        audit_period: options.audit_period,
         allows_gaps: options.allow_gaps,
         stall_timeout: options.stall_timeout,
         spool_directory: options.spool_directory.unwrap_or_else(std::env::temp_dir),

@@ -1,10 +1,13 @@
 //! `waybill backup` and `waybill restore`.
 
 mod clock_steps;
+mod costs;
+mod credentials;
 mod failures;
 mod outside_changes;
 mod overlaps;
 mod promotions;
+mod retention;
 mod sources;
 
 use std::fs;

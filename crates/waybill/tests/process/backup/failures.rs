@@ -47,6 +47,21 @@ fn continuous_backup_archives_behind_a_gap_and_reports_it_also_after_a_kill() {
 }
 
 #[test]
+fn first_report_does_not_wait_for_the_log_interval() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    repository.back_up(&primary, "");
+    let lsn = primary.connect().put_rows("a/", 1);
+    let arguments = format!(
+        "--continuous --log-interval 1h --address {}",
+        primary.address
+    );
+    let _archiver = repository.start_backup(&arguments);
+    wait_until("the backup reports", || {
+        get_info_field(&primary, "backup_lsn") == Some(lsn)
+    });
+}
+
+#[test]
 fn allowed_gap_is_no_failure() {
     let (repository, primary) = create_outdated_backup();
     repository.back_up(&primary, "--allow-gaps");

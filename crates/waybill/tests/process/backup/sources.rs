@@ -248,6 +248,14 @@ fn continuous_backup_outlasts_an_outage_after_discovered_addresses_are_reused() 
     }
 }
 
+/// Gives `node` another admin password than the backup's, from its next start.
+fn replace_admin_password(secrets: &Secrets, node: &mut Node) {
+    let new_path = secrets.write_file("new-admin", "new-password\n");
+    node.arguments = node
+        .arguments
+        .replace(&secrets.get_path("admin"), &new_path);
+}
+
 #[test]
 fn continuous_backup_ends_after_a_password_change_beside_a_dead_follower() {
     let (repository, secrets) = (Repository::create(), Secrets::generate());
@@ -266,14 +274,13 @@ fn continuous_backup_ends_after_a_password_change_beside_a_dead_follower() {
 
     follower.kill();
     primary.kill();
-    secrets.write_file("admin", "new-password\n");
+    replace_admin_password(&secrets, &mut primary);
     primary.spawn();
 
     assert_eq!(archiver.wait_for_exit(), Some(1));
 }
 
 #[test]
-#[should_panic(expected = "the backup keeps retrying a refused password")]
 fn continuous_backup_ends_after_a_password_change_beside_its_dead_source() {
     let (repository, secrets) = (Repository::create(), Secrets::generate());
     let mut primary = secrets.start_node("");
@@ -284,11 +291,7 @@ fn continuous_backup_ends_after_a_password_change_beside_its_dead_source() {
         follower.address,
         secrets.get_client_options("admin")
     );
-    let directory = tempfile::tempdir().unwrap();
-    let log_path = directory.path().join("log");
-    let mut command = repository.build_command(&format!("backup --continuous {options}"));
-    let log = std::fs::File::create(&log_path).unwrap();
-    let mut archiver = BackgroundProcess(command.stderr(log).spawn().unwrap());
+    let archiver = repository.start_backup(&format!("--continuous --stall-timeout 10s {options}"));
     wait_until("the backup has reported to the primary", || {
         let status = run_command(&mut build_command(&format!("status --json {options}")));
         status.stdout.contains("backup_lsn")
@@ -296,18 +299,11 @@ fn continuous_backup_ends_after_a_password_change_beside_its_dead_source() {
 
     follower.kill();
     primary.kill();
-    secrets.write_file("admin", "new-password\n");
+    replace_admin_password(&secrets, &mut follower);
     follower.spawn();
 
-    wait_until("the backup exits", || {
-        let log = std::fs::read_to_string(&log_path).unwrap();
-        let is_retry = |line: &&str| line.contains("password") && line.ends_with("retrying");
-        assert!(
-            log.lines().filter(is_retry).count() < 5,
-            "the backup keeps retrying a refused password"
-        );
-        archiver.0.try_wait().unwrap().is_some()
-    });
+    assert_eq!(archiver.wait_for_exit(), Some(1));
+    assert_contains(&repository.read_backup_log(), "WRONGPASS");
 }
 
 #[test]

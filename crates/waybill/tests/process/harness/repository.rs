@@ -9,8 +9,8 @@ use rustix::process::Signal;
 use tempfile::{NamedTempFile, TempDir};
 
 use super::{
-    Disk, Node, Output, assert_contains, build_command, generate_listen_address, report_skip,
-    run_command, send_signal, wait_until,
+    Disk, HttpFilter, Node, Output, assert_contains, build_command, generate_listen_address,
+    report_skip, run_command, send_signal, wait_until,
 };
 
 /// A process that ends with the test.
@@ -95,6 +95,15 @@ impl Repository {
             TcpStream::connect(address).is_ok()
         });
         Some(repository)
+    }
+
+    /// As [`Self::serve_over_s3`], through a filter.
+    pub fn serve_through_filter() -> Option<(Self, HttpFilter)> {
+        let mut repository = Self::serve_over_s3()?;
+        let (_, endpoint) = repository.server.as_mut()?;
+        let filter = HttpFilter::start(endpoint.replace("http://", ""));
+        *endpoint = filter.url.clone();
+        Some((repository, filter))
     }
 
     pub fn build_command(&self, arguments: &str) -> Command {
