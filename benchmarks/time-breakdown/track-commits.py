@@ -19,6 +19,7 @@ import threading
 import time
 
 POLL_INTERVAL_SECONDS = 0.003
+SETTLE_SECONDS = 1
 SAMPLE_COUNT = 5000
 REQUEST = b"*4\r\n$4\r\nREAD\r\n$3\r\nGET\r\n$9\r\nshipments\r\n$1\r\n-\r\n"
 
@@ -87,7 +88,13 @@ def main() -> None:
             imports.append(record)
             continue
         print(line, end="", flush=True)
-        window_lsns.append(min(timeline[-1][0] for timeline in timelines.values()))
+        window_lsns.append(max(timeline[-1][0] for timeline in timelines.values()))
+    # A commit that a node has not exposed by now counts with this time, which is a lower bound.
+    time.sleep(SETTLE_SECONDS)
+    timelines = {
+        address: [*timeline, (sys.maxsize, time.monotonic())]
+        for address, timeline in timelines.items()
+    }
     for record in imports:
         delays = list_delays(timelines, record["lsn"])
         record |= {"exposure_ms": select_milestones(delays), "last_node": delays[-1][1]}
