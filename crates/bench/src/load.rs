@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use waybill_client::{Client, Connector};
+use waybill_client::{Client, ClientOptions, Connector};
 
 use crate::background::BackgroundThread;
 use crate::commits::CommitTraffic;
@@ -41,9 +41,19 @@ impl Topology {
         std::iter::once(&self.primary).chain(&self.followers)
     }
 
-    /// Returns a client that reads from the node at `address`.
+    /// Returns a client of the node at `address` and of the primary that it names.
     pub async fn connect_client(&self, address: &str) -> waybill_client::Result<Client> {
         Client::connect_with([address], &self.connector).await
+    }
+
+    /// Returns a client that reads from the node at `address`, and from no other.
+    pub async fn connect_to_node(&self, address: &str) -> waybill_client::Result<Client> {
+        let options = ClientOptions {
+            connector: self.connector.clone(),
+            uses_only_listed_nodes: true,
+            ..ClientOptions::default()
+        };
+        Client::connect_with_options([address], options).await
     }
 
     /// Returns a client of all nodes, which follows a failover.

@@ -48,6 +48,7 @@ impl<'a> NodeProbe<'a> {
                 let options = ClientOptions {
                     connector: self.connector.clone(),
                     retry_timeout: Duration::ZERO,
+                    uses_only_listed_nodes: true,
                     ..ClientOptions::default()
                 };
                 Ok(absent.insert(Client::connect_with_options([self.address], options).await?))

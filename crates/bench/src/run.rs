@@ -207,7 +207,7 @@ async fn sum_counters_by_node(topology: &Topology, table: &str) -> Result<Vec<Re
     let mut sums = vec![Ok(sum_counters(&primary, table).await?)];
     for address in &topology.followers {
         let sum = async {
-            let follower = topology.connect_client(address).await?;
+            let follower = topology.connect_to_node(address).await?;
             follower.observe_lsn(primary.get_session_lsn());
             sum_counters(&follower, table).await
         };

@@ -29,6 +29,9 @@ pub struct ClientOptions {
     pub cluster_name: Option<String>,
     /// The only `database_id` to use, for a caller that has already chosen it. Default: `None`.
     pub database_id: Option<String>,
+    /// If set, no request goes to a primary that is not listed, also while the listed nodes lag or
+    /// fail. A check of one particular node needs that. Default: `false`.
+    pub uses_only_listed_nodes: bool,
 }
 
 impl Default for ClientOptions {
@@ -41,6 +44,7 @@ impl Default for ClientOptions {
             connector: Connector::default(),
             cluster_name: None,
             database_id: None,
+            uses_only_listed_nodes: false,
         }
     }
 }

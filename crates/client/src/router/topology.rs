@@ -125,6 +125,7 @@ pub struct Topology {
     nodes: Vec<Node>,
     /// The number of nodes, from the first, that the caller has listed.
     listed_count: usize,
+    uses_only_listed_nodes: bool,
     cluster_name: Option<String>,
     max_lag: Duration,
     /// Set once the first probes have ended. Until then, no answer decides the database id.
@@ -149,6 +150,7 @@ impl Topology {
         let mut topology = Self {
             nodes: Vec::new(),
             listed_count: 0,
+            uses_only_listed_nodes: options.uses_only_listed_nodes,
             cluster_name: options.cluster_name.clone(),
             max_lag: options.max_lag.unwrap_or(DEFAULT_MAX_LAG),
             is_surveyed: false,
@@ -373,7 +375,7 @@ impl Topology {
 
     /// Unless a known node claims to be the primary, adds and returns the one that followers name.
     pub fn add_named_primary(&mut self) -> Option<NodeIndex> {
-        if self.find_claimed_primary().is_some() {
+        if self.uses_only_listed_nodes || self.find_claimed_primary().is_some() {
             return None;
         }
         let names_primary = |node: &Node| {

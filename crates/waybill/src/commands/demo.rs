@@ -278,7 +278,7 @@ impl Demo<'_> {
         read: impl AsyncFn(&Client) -> Result<u64>,
     ) -> Result<Vec<u64>> {
         let read_node = async |address: &String| {
-            let node = self.topology.connect_client(address).await?;
+            let node = self.topology.connect_to_node(address).await?;
             node.observe_lsn(min_lsn);
             (read(&node).await).with_context(|| format!("cannot read from {address}"))
         };

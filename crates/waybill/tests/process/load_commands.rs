@@ -7,7 +7,7 @@ use tempfile::tempdir;
 use waybill_client::{Client, Row, Scan, Transaction};
 
 use crate::failover::start_cluster;
-use crate::harness::{Node, TestCluster, build_command, run_command, wait_until};
+use crate::harness::{Disk, Node, TestCluster, build_command, run_command, wait_until};
 
 const SMALL_LOAD: &str = "bench --json --shipments 100 --commit-rate 500 --commit-connections 8 \
                           --read-rate 1000 --read-connections 4 --import-rows 5000 --warm-up 0";
@@ -127,6 +127,36 @@ fn bench_continues_after_a_node_dies_or_freezes() {
             assert_eq!(summary[traffic]["unanswered_count"], 0, "{summary}");
         }
     }
+}
+
+#[test]
+fn bench_measures_the_lag_of_a_follower_that_answers_but_exposes_no_commit() {
+    let Some(disk) = Disk::mount_faulty() else {
+        return;
+    };
+    let primary = Node::create_primary("");
+    let follower = Node::create_follower_on(disk, &primary.address, "--no-vote");
+    let mut command = build_command(&format!("{SMALL_LOAD} --duration 6 --import-interval 0"));
+    command.args(["--address", &primary.address]);
+    let output = std::thread::scope(|scope| {
+        let bench = scope.spawn(|| run_command(&mut command));
+        let mut connection = follower.connect();
+        wait_until("the follower has a heartbeat", || {
+            (connection.execute("READ GET heartbeat 0")).contains("sequence")
+        });
+        let hold = follower.disk.get_file_system().hold_syncs("wal/");
+        wait_until("the follower lags by 4 s", || {
+            connection.get_info_number("lag_ms") > 4000
+        });
+        drop(hold);
+        bench.join().unwrap()
+    });
+    // A probe that the primary answers instead returns after the 1 s for which `MINLSN` waits.
+    let summary = output.expect_status(4).parse_json_lines().pop().unwrap();
+    assert!(
+        summary["lag_ms"]["max"].as_f64() > Some(2500.0),
+        "{summary}"
+    );
 }
 
 #[test]
