@@ -93,7 +93,7 @@ groups:
         expr: waybill_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: { severity: warning }
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 14 days. Replace it and send SIGHUP."
+          summary: "The certificate of {{ $labels.instance }}, or its authority, expires within 14 days. Replace it."
       # A node keeps the last report that it got, so only the newest one of a cluster counts.
       - record: waybill:newest_backup_age_seconds
         expr: bottomk by (job) (1, waybill_backup_age_seconds)

@@ -24,7 +24,7 @@ use tokio::net::TcpStream;
 pub use connector::{Connector, Refusal, request_status};
 pub use password::{MAX_PASSWORD_BYTES, Password};
 pub use socket_holder::start_socket_holder;
-pub use tls::{TlsAcceptor, install_default_tls_provider};
+pub use tls::{Authorities, TlsAcceptor, install_default_tls_provider};
 pub use tls_socket::TlsSocket;
 pub use watched_file::WatchedFile;
 

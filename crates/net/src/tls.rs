@@ -3,16 +3,19 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 
-use crate::{LoadError, Stream, TlsSocket};
+use crate::{LoadError, Stream, TlsSocket, get_host};
 
 /// The first byte of every TLS connection.
 const HANDSHAKE_RECORD_TYPE: u8 = 22;
@@ -63,6 +66,24 @@ impl TlsAcceptor {
         self.chain.iter().map(AsRef::as_ref)
     }
 
+    /// Returns why a node that trusts `authorities` would refuse this chain for `address` at `time`.
+    pub fn find_refusal(
+        &self,
+        authorities: &Authorities,
+        address: &str,
+        time: SystemTime,
+    ) -> Option<String> {
+        let verify = || -> Result<_, Box<dyn std::error::Error>> {
+            let roots = authorities.roots.clone();
+            let verifier =
+                WebPkiServerVerifier::builder_with_provider(roots, get_provider()).build()?;
+            let name = ServerName::try_from(get_host(address))?;
+            let time = UnixTime::since_unix_epoch(time.duration_since(SystemTime::UNIX_EPOCH)?);
+            Ok(verifier.verify_server_cert(&self.chain[0], &self.chain[1..], &name, &[], time)?)
+        };
+        verify().err().map(|error| error.to_string())
+    }
+
     /// Performs the handshake. A peer that starts in plain text receives `plain_text_reply`.
     /// The input of the stream is limited until [`TlsSocket::remove_input_limit`].
     pub async fn accept(
@@ -85,13 +106,36 @@ impl TlsAcceptor {
     }
 }
 
+/// The trusted certificates of a PEM file.
+pub struct Authorities {
+    certificates: Vec<CertificateDer<'static>>,
+    roots: Arc<RootCertStore>,
+}
+
+impl Authorities {
+    /// Fails unless `ca_file` has a valid certificate.
+    pub fn load(ca_file: &Path) -> Result<Self, LoadError> {
+        let (certificates, mut roots) = (load_certificates(ca_file)?, RootCertStore::empty());
+        let (valid_count, _) = roots.add_parsable_certificates(certificates.clone());
+        if valid_count == 0 {
+            return Err(LoadError::new(ca_file, "it holds no valid certificate"));
+        }
+        let roots = Arc::new(roots);
+        Ok(Self {
+            certificates,
+            roots,
+        })
+    }
+
+    /// Returns the certificates in DER.
+    pub fn list_certificates(&self) -> impl Iterator<Item = &[u8]> {
+        self.certificates.iter().map(AsRef::as_ref)
+    }
+}
+
 /// Returns a configuration that trusts exactly the certificates in the PEM file `ca_file`.
 pub(crate) fn load_client_config(ca_file: &Path) -> Result<Arc<ClientConfig>, LoadError> {
-    let mut roots = RootCertStore::empty();
-    let (valid_count, _) = roots.add_parsable_certificates(load_certificates(ca_file)?);
-    if valid_count == 0 {
-        return Err(LoadError::new(ca_file, "it holds no valid certificate"));
-    }
+    let roots = Authorities::load(ca_file)?.roots;
     let builder = ClientConfig::builder_with_provider(get_provider())
         .with_safe_default_protocol_versions()
         .expect("the ring provider supports the default versions");

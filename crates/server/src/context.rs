@@ -7,10 +7,8 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
-use tokio::signal::unix::Signal;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::Semaphore;
 use waybill_engine::{Database, MemoryPlan, View};
-use waybill_net::{Connector, create_timeout_error};
 use waybill_protocol::{BackupStatus, Error, ErrorCode};
 use waybill_replication::{Node, Unavailable};
 
@@ -30,8 +28,6 @@ use crate::write_stall::WriteStallMonitor;
 
 const MAX_CONCURRENT_DIGEST_COUNT: usize = 2;
 const MAX_CONCURRENT_FEED_PAGE_COUNT: usize = 4;
-const CERTIFICATE_WARNING_INTERVAL: Duration = Duration::from_secs(3600);
-const RELOAD_TIMEOUT: Duration = Duration::from_secs(30);
 const SNAPSHOT_EXPIRY_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct ServerContext {
@@ -116,52 +112,14 @@ impl ServerContext {
         self.security.load_full()
     }
 
-    /// Reloads the passwords and certificates at each `hangup`, and warns of an expiry.
-    pub async fn maintain_credentials(
-        &self,
-        mut hangup: Signal,
-        connector: &Connector,
-    ) -> Infallible {
-        loop {
-            let validity = self.get_security().certificate_validity;
-            if let Some((_, problem)) = validity.and_then(|validity| validity.find_problem()) {
-                tracing::warn!("{problem}; replace it and send SIGHUP");
-            }
-            if tokio::time::timeout(CERTIFICATE_WARNING_INTERVAL, hangup.recv())
-                .await
-                .is_ok()
-            {
-                match self.reload_credentials(connector).await {
-                    Ok(()) => tracing::info!("passwords and certificates reloaded"),
-                    Err(error) => {
-                        tracing::error!(%error, "keeping the old passwords and certificates")
-                    }
-                }
-            }
-        }
-    }
-
-    async fn reload_credentials(
-        &self,
-        connector: &Connector,
-    ) -> Result<(), Box<dyn std::error::Error>> {
-        let (options, (sender, receiver)) = (self.options.security.clone(), oneshot::channel());
-        let previous = self.get_security();
-        let load = move || drop(sender.send(Security::load(&options, Some(&previous))));
-        // A named pipe or a hung mount must block neither this thread nor the shutdown of its runtime.
-        std::thread::Builder::new().spawn(load)?;
-        let result = tokio::time::timeout(RELOAD_TIMEOUT, receiver).await;
-        let (security, new_connector) =
-            result.map_err(|_| create_timeout_error("reading the files", RELOAD_TIMEOUT))???;
-        if let Some(failure) = security.find_certificate_failure()
-            && self.get_security().find_certificate_failure().is_none()
-        {
-            return Err(failure.into());
-        }
-        connector.replace_credentials(&new_connector);
+    /// Gives new connections `security`, and closes those whose password it lacks.
+    pub fn replace_security(&self, security: Security) {
         self.security.store(Arc::new(security));
         self.clients.close_revoked_connections(&self.get_security());
-        Ok(())
+    }
+
+    pub fn get_advertised_address(&self) -> &str {
+        (self.options.advertise.as_ref()).unwrap_or(&self.options.listen)
     }
 
     pub fn get_readable(&self) -> Result<Arc<Database>, Error> {

@@ -49,6 +49,7 @@ impl Health {
             health.assess_writes(context);
         }
         health.assess_resources(context);
+        health.assess_certificate(context, status);
         health
             .problems
             .sort_by_key(|(severity, _)| std::cmp::Reverse(*severity));
@@ -174,6 +175,22 @@ impl Health {
         }
     }
 
+    fn assess_certificate(&mut self, context: &ServerContext, status: &NodeStatus) {
+        let Some(certificate) = context.get_security().certificate.clone() else {
+            return;
+        };
+        self.problems.extend(certificate.find_date_problem());
+        // The clients of a single node may trust other authorities, and use another name.
+        let has_peers = status.role != Role::Primary
+            || !status.followers.is_empty()
+            || context.options.security.tls_ca.is_some();
+        if has_peers
+            && let Some(reason) = certificate.find_trust_problem(context.get_advertised_address())
+        {
+            self.add_problem(Severity::Degraded, reason);
+        }
+    }
+
     fn assess_resources(&mut self, context: &ServerContext) {
         if let Some(database) = context.node.get_database()
             && let Some(index_bytes) = database.get_store_statistics().unpinnable_index_bytes
@@ -189,9 +206,6 @@ impl Health {
             let reason = "the disk is overloaded: some cold reads are refused";
             self.add_problem(Severity::Degraded, reason);
         }
-        let validity = context.get_security().certificate_validity;
-        self.problems
-            .extend(validity.and_then(|validity| validity.find_problem()));
         let max_connections = context.limits.descriptors.client_count;
         if context.clients.get_count() >= max_connections {
             let reason = format!("the limit of {max_connections} connections is reached");

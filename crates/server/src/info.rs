@@ -66,13 +66,15 @@ pub fn list_info_fields(
         .into_iter()
         .chain(interval.map(|seconds| ("backup_interval_s", seconds)))
     });
-    let certificate_field = context.get_security().certificate_validity.map(|validity| {
-        let unix_time = validity.end_time.duration_since(SystemTime::UNIX_EPOCH);
-        (
-            "certificate_expiry_time",
-            unix_time.unwrap_or_default().as_secs(),
-        )
-    });
+    let certificate_field = (context.get_security().certificate.as_ref())
+        .and_then(|certificate| certificate.get_expiry_time())
+        .map(|time| {
+            let unix_time = time.duration_since(SystemTime::UNIX_EPOCH);
+            (
+                "certificate_expiry_time",
+                unix_time.unwrap_or_default().as_secs(),
+            )
+        });
     let database = context.node.get_database();
     let database_fields = list_database_fields(database.as_deref());
     fields.extend(

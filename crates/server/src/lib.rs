@@ -12,6 +12,7 @@ mod command_docs;
 mod connection;
 mod context;
 mod counters;
+mod credential_reload;
 mod deletion_log;
 mod eviction_queue;
 mod health;
@@ -49,6 +50,7 @@ use waybill_replication::{Node, NodeError};
 use waybill_vfs::OsFileSystem;
 
 use context::ServerContext;
+use credential_reload::CredentialReloader;
 pub use http::HttpOptions;
 use listener::Listener;
 use memory_governor::govern_memory;
@@ -136,14 +138,14 @@ impl ServerError {
 /// global allocator return its free memory to the kernel.
 pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<(), ServerError> {
     let limits = ResourceLimits::detect(&options)?;
-    let (security, connector) = Security::load(&options.security, None)?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
     let _runtime_guard = runtime.enter();
+    let reloader = CredentialReloader::start(&options.security)?;
+    let (security, connector) = Security::load(&options.security, None)?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
-    let hangup = signal(SignalKind::hangup())?;
     let listener = runtime.block_on(Listener::bind(&options.listen, &security))?;
     let address = listener.address;
     let http_listener = (options.http.http_listen.as_ref())
@@ -188,7 +190,7 @@ pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<
             never = context.read_admission.control_limit(&node) => match never {},
             never = context.write_stall.sample_writes() => match never {},
             never = context.expire_snapshots() => match never {},
-            never = context.maintain_credentials(hangup, &connector) => match never {},
+            never = reloader.maintain_credentials(&context, &connector) => match never {},
             never = govern_memory(&node, memory_plan, release_free_heap) => match never {},
             error = node.wait_for_failure() => Err(error.into()),
             _ = interrupt.recv() => Ok(()),

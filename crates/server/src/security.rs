@@ -6,17 +6,17 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::FileTypeExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ring::digest::{Digest, SHA256, digest};
 use subtle::ConstantTimeEq;
 use tokio::net::TcpStream;
-use waybill_net::{Connector, Password, Stream, TlsAcceptor};
+use waybill_net::{Connector, Password, Stream};
 use waybill_protocol::{CommandKind, Credentials, parse_duration};
 
 use crate::ServerError;
-use crate::certificate::Validity;
-use crate::health::Severity;
+use crate::certificate::Certificate;
 
 /// The user name that stock clients send when they are given only a password.
 const DEFAULT_USER: &[u8] = b"default";
@@ -138,6 +138,17 @@ impl SecurityOptions {
         Ok(Security::load(self, None)?.1)
     }
 
+    fn load_certificate(&self) -> Result<Option<Arc<Certificate>>, ServerError> {
+        let Some((certificate_file, key_file)) = self.tls_cert.as_ref().zip(self.tls_key.as_ref())
+        else {
+            return Ok(None);
+        };
+        let ca_file = self.tls_ca.as_ref().unwrap_or(certificate_file);
+        Ok(Some(
+            Certificate::load(certificate_file, key_file, ca_file)?.into(),
+        ))
+    }
+
     fn build_connector(&self, admin_password: Option<&Password>) -> Result<Connector, ServerError> {
         let mut connector = Connector::default().with_insecure_no_tls(self.insecure_no_tls);
         // A node that requires TLS never sends its password in plain text.
@@ -162,12 +173,14 @@ pub struct Grant {
 }
 
 /// The loaded passwords and certificate, which all listeners share. A reload replaces the whole.
+#[derive(Clone)]
 pub struct Security {
     grants: Vec<Grant>,
     /// The contents of the password files that are pipes, which a reload cannot read again.
     piped_passwords: HashMap<PathBuf, Vec<Password>>,
-    tls: Option<TlsAcceptor>,
-    pub certificate_validity: Option<Validity>,
+    /// The one that this node sends to others.
+    admin_password: Option<Password>,
+    pub certificate: Option<Arc<Certificate>>,
     allows_open_access: bool,
     allows_clear_text: bool,
 }
@@ -217,24 +230,31 @@ impl Security {
                 });
             }
         }
-        let tls_files = options.tls_cert.as_ref().zip(options.tls_key.as_ref());
-        let tls = tls_files.map(|(certificate, key)| TlsAcceptor::load(certificate, key));
-        let tls = tls.transpose()?;
+        let connector = options.build_connector(admin_password.as_ref())?;
         let security = Self {
             grants,
             piped_passwords,
-            certificate_validity: tls.as_ref().and_then(Validity::read),
-            tls,
+            admin_password,
+            certificate: options.load_certificate()?,
             allows_open_access: options.insecure_no_auth,
             allows_clear_text: options.insecure_no_tls,
         };
-        Ok((security, options.build_connector(admin_password.as_ref())?))
+        Ok((security, connector))
     }
 
-    /// Returns why clients refuse the certificate at this time, if they do.
-    pub fn find_certificate_failure(&self) -> Option<String> {
-        let (severity, problem) = self.certificate_validity?.find_problem()?;
-        (severity == Severity::Failing).then_some(problem)
+    /// As [`Self::load`], but keeps the passwords.
+    pub fn reload_tls_files(
+        &self,
+        options: &SecurityOptions,
+    ) -> Result<(Self, Connector), ServerError> {
+        let security = Self {
+            certificate: options.load_certificate()?,
+            ..self.clone()
+        };
+        Ok((
+            security,
+            options.build_connector(self.admin_password.as_ref())?,
+        ))
     }
 
     pub fn has_passwords(&self) -> bool {
@@ -271,7 +291,7 @@ impl Security {
         if address.ip().to_canonical().is_loopback() {
             return Ok(());
         }
-        match (self.has_passwords(), &self.tls) {
+        match (self.has_passwords(), &self.certificate) {
             (false, _) if !self.allows_open_access => return Err(ServerError::OpenAccess(address)),
             (false, _) => tracing::warn!(%address, "anyone who can connect has full access"),
             (true, None) if !self.allows_clear_text => return Err(ServerError::ClearText(address)),
@@ -281,15 +301,17 @@ impl Security {
         Ok(())
     }
 
-    /// Performs the TLS handshake, if TLS is on. See [`TlsAcceptor::accept`].
+    /// Performs the TLS handshake, if TLS is on. See [`waybill_net::TlsAcceptor::accept`].
     pub async fn accept_stream(
         &self,
         socket: TcpStream,
         plain_text_reply: &[u8],
     ) -> io::Result<Box<dyn Stream>> {
-        match &self.tls {
+        match &self.certificate {
             // Boxed to keep the state of the handshake out of every connection's future.
-            Some(acceptor) => Box::pin(acceptor.accept(socket, plain_text_reply)).await,
+            Some(certificate) => {
+                Box::pin(certificate.acceptor.accept(socket, plain_text_reply)).await
+            }
             None => Ok(Box::new(socket)),
         }
     }
@@ -320,8 +342,8 @@ mod tests {
                 let security = Security {
                     grants: grant.into_iter().collect(),
                     piped_passwords: HashMap::new(),
-                    tls: None,
-                    certificate_validity: None,
+                    admin_password: None,
+                    certificate: None,
                     allows_open_access,
                     allows_clear_text,
                 };

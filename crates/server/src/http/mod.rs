@@ -138,9 +138,13 @@ fn answer_request(request: &Request<Incoming>, context: &ServerContext) -> Respo
         let message = "unknown host name; add it to --http-allow-host";
         return build_message(StatusCode::MISDIRECTED_REQUEST, message);
     }
-    if !matches!(*request.method(), Method::GET | Method::HEAD) {
+    // HAProxy probes with OPTIONS by default.
+    if !matches!(
+        *request.method(),
+        Method::GET | Method::HEAD | Method::OPTIONS
+    ) {
         let response = build_message(StatusCode::METHOD_NOT_ALLOWED, "this port is read-only");
-        return add_header(response, header::ALLOW, "GET, HEAD");
+        return add_header(response, header::ALLOW, "GET, HEAD, OPTIONS");
     }
     let observe = || Observation::collect(context);
     let build_asset = |content_type, text: &str| build_response(content_type, text.to_owned());

@@ -3,6 +3,7 @@
 
 mod authentication;
 mod backup;
+mod certificates;
 mod chains;
 mod change_feed;
 mod cluster_commands;

@@ -508,3 +508,15 @@ fn node_serves_and_exits_while_nobody_reads_its_output() {
     wait_until("the node exits", || process.try_wait().unwrap().is_some());
     assert_eq!(process.wait().unwrap().code(), Some(0));
 }
+
+#[test]
+fn probes_answer_the_options_request_of_haproxy() {
+    let primary = Node::create_primary("--http-listen 127.0.0.1:0");
+    let arguments = "--no-vote --http-listen 127.0.0.1:0";
+    let follower = Node::create_follower_on(Disk::create_plain(), &primary.address, arguments);
+    for (node, expected) in [(&primary, 200), (&follower, 503)] {
+        let request = "OPTIONS /ready/primary HTTP/1.0\r\n\r\n";
+        let response = send_http_request(&Connector::default(), node.get_http_address(), request);
+        assert_eq!(response.status, expected);
+    }
+}

@@ -20,7 +20,13 @@ pub struct Secrets {
 impl Secrets {
     /// Writes `ca.pem`, and the password files `admin`, `write` and `read`.
     pub fn generate() -> Self {
+        Self::generate_expiring(4096)
+    }
+
+    /// As [`Self::generate`], with an authority that expires when `end_year` begins.
+    pub fn generate_expiring(end_year: i32) -> Self {
         let mut parameters = CertificateParams::default();
+        parameters.not_after = rcgen::date_time_ymd(end_year, 1, 1);
         parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         let name = format!("test authority {}", rand::random::<u64>());
         parameters.distinguished_name.push(DnType::CommonName, name);
