@@ -11,6 +11,7 @@ mod import;
 mod job;
 mod notation;
 mod overload;
+mod postgres_text;
 mod typed_cells;
 
 use std::path::Path;

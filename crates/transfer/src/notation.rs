@@ -5,12 +5,16 @@ use std::num::IntErrorKind;
 
 use anyhow::{Context, Result, bail, ensure};
 
+use crate::postgres_text;
+
 /// Starts a byte string in hexadecimal, as in PostgreSQL's `bytea` output.
 const HEX_PREFIX: &str = "\\x";
 /// The keys that mark a spreadsheet's row of sums, which is not data.
 const TOTAL_LABELS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "sum"];
 /// A spreadsheet prints a number of 12 or more digits with an exponent, and drops its last digits.
 const MIN_ROUNDED_EXPONENT: u16 = 11;
+/// Files with these delimiters are often written without any quoting.
+pub const PLAIN_DELIMITERS: [u8; 2] = *b"|\t";
 const FORMULA_PREFIXES: [char; 4] = ['=', '+', '-', '@'];
 /// A spreadsheet that does not split at the export's delimiter starts a cell after each of these,
 /// also inside the export's quotes.
@@ -221,6 +225,15 @@ pub fn escape_cell(text: &str) -> Cow<'_, str> {
     text
 }
 
+/// Returns whether `cell`, if it has no quotes, may be in the text format of PostgreSQL. Between commas
+/// or semicolons only its null counts, because other backslashes there are mostly those of paths.
+pub fn may_be_escaped(cell: &[u8], delimiter: u8) -> bool {
+    match PLAIN_DELIMITERS.contains(&delimiter) {
+        true => postgres_text::may_be_escaped(cell),
+        false => cell == postgres_text::NULL_CELL.as_bytes(),
+    }
+}
+
 /// Returns whether an export quotes `cell`. A spreadsheet may split a line at commas, semicolons
 /// and tabs at once, which must not expose a formula. Other delimiters than the comma get as few
 /// quotes as that allows, because many of their readers take a quote for data.
@@ -231,10 +244,17 @@ pub fn needs_quotes(cell: &str, delimiter: u8) -> bool {
         _ => byte == delimiter,
     };
     let may_be_special = |byte: u8| {
-        (byte < b' ') | (byte == b'"') | (byte == b',') | (byte == b';') | (byte == delimiter)
+        (byte < b' ')
+            | (byte == b'"')
+            | (byte == b',')
+            | (byte == b';')
+            | (byte == b'\\')
+            | (byte == delimiter)
     };
     cell.is_empty()
-        || has_byte(cell.as_bytes(), may_be_special) && cell.bytes().enumerate().any(is_special)
+        || has_byte(cell.as_bytes(), may_be_special)
+            && (cell.bytes().enumerate().any(is_special)
+                || may_be_escaped(cell.as_bytes(), delimiter))
 }
 
 /// Reverses [`escape_cell`]. Other leading apostrophes are data, as in `'s-Hertogenbosch`.

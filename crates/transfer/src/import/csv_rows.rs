@@ -14,17 +14,16 @@ use super::csv_records::{Record, RecordReader};
 use super::decode_text;
 use super::encoder::{EncodedRows, RowEncoder, RowVec, describe_location};
 use super::fields::Field;
-use super::options::{ImportOptions, Quoting};
-use crate::Format;
+use super::options::{Escapes, ImportOptions, Quoting};
 use crate::ambiguity::{is_header, may_enclose_rows};
 use crate::notation::{
-    format_bytes, is_rounded_number, is_total_label, needs_quotes, quote_excerpt, unescape_cell,
+    PLAIN_DELIMITERS, format_bytes, is_rounded_number, is_total_label, may_be_escaped,
+    needs_quotes, quote_excerpt, unescape_cell,
 };
+use crate::{Format, postgres_text};
 
 /// In ascending order of preference.
 const DELIMITERS: [u8; 4] = *b"|\t;,";
-/// Files with these delimiters are often written without any quoting.
-const PLAIN_DELIMITERS: [u8; 2] = *b"|\t";
 /// A disk sector that a crashed or incomplete copy has not written.
 const UNWRITTEN_SECTOR: [u8; 512] = [0; 512];
 /// Keeps occasional large rows from enlarging every buffer of a block.
@@ -40,14 +39,22 @@ pub fn read_rows(
     consume_rows: impl FnMut(EncodedRows) -> Result<()>,
 ) -> Result<()> {
     let options = encoder.options;
-    let is_quoting_enabled = options.quoting != Some(Quoting::None);
+    let is_postgres_text = options.escapes == Some(Escapes::Postgres);
+    ensure!(
+        !is_postgres_text || options.quoting != Some(Quoting::Csv),
+        "--escapes postgres reads quotes as data, so it excludes --quoting csv"
+    );
+    let is_quoting_enabled = options.quoting != Some(Quoting::None) && !is_postgres_text;
     let delimiter = choose_delimiter(sample, encoder, format, is_quoting_enabled);
     let mut reader = RecordReader::new(input, delimiter, is_quoting_enabled);
     let header = read_header(&mut reader)?;
     let names = get_names(&header, options)?;
     let names: Vec<&str> = names.iter().map(Cow::as_ref).collect();
     let fields = encoder.matcher.match_fields(&names);
-    let fields = fields.with_context(|| format!("line {}", header.line))?;
+    let fields = fields.with_context(|| match is_postgres_text {
+        true => format!("line {}, which COPY writes only WITH (HEADER)", header.line),
+        false => format!("line {}", header.line),
+    })?;
     check_termination(&header, options)?;
     // A header such as `key, status` shows that the spaces belong to the delimiter.
     let is_padded = names.len() > 1 && names[1..].iter().all(|name| name.starts_with(' '));
@@ -57,6 +64,7 @@ pub fn read_rows(
         is_trimmed: is_padded || options.trim,
         // A quoted header shows that the file's writer quotes cells without need.
         is_quoting_uncertain: options.quoting.is_none() && header.quoted_indexes.is_empty(),
+        are_escapes_uncertain: options.escapes.is_none() && header.quoted_indexes.is_empty(),
         unwritten_sector: match [UTF_16LE, UTF_16BE].contains(&encoding) {
             true => &UNWRITTEN_SECTOR[..UNWRITTEN_SECTOR.len() / 2],
             false => &UNWRITTEN_SECTOR,
@@ -77,6 +85,7 @@ struct Layout {
     delimiter: u8,
     is_trimmed: bool,
     is_quoting_uncertain: bool,
+    are_escapes_uncertain: bool,
     /// [`UNWRITTEN_SECTOR`] after its conversion to UTF-8.
     unwritten_sector: &'static [u8],
     /// The number of cells and the line of the row after the header.
@@ -131,6 +140,12 @@ impl Layout {
         if record.is_blank() {
             return Ok(());
         }
+        if options.escapes == Some(Escapes::Postgres) {
+            return self.encode_postgres_record(record, encoder, output);
+        }
+        if self.are_escapes_uncertain {
+            check_backslashes_are_data(record, fields, self.delimiter, options)?;
+        }
         check_cells(record, fields)?;
         self.check_surplus_cells(record)?;
         if self.is_quoting_uncertain {
@@ -163,6 +178,47 @@ impl Layout {
             Ok((!cell.is_empty())
                 .then(|| &**unescaped_cells[index].get_or_init(|| unescape_cell(cell))))
         })
+    }
+
+    /// No spreadsheet writes this format, so its cells get none of those checks.
+    fn encode_postgres_record(
+        &self,
+        record: &Record,
+        encoder: &RowEncoder,
+        output: &mut EncodedRows,
+    ) -> Result<()> {
+        if record
+            .cells
+            .iter()
+            .eq([postgres_text::END_MARKER.as_bytes()])
+        {
+            return Ok(());
+        }
+        let values = record.cells.iter().enumerate().map(|(index, cell)| {
+            if !cell.contains(&b'\\') {
+                return Ok(Cow::Borrowed(cell));
+            }
+            let value = postgres_text::unescape_cell(cell).with_context(|| {
+                let location = describe_location(record.line, &self.fields, index);
+                format!("{location}: the cell ends with a backslash; write the file with tabs as delimiters")
+            })?;
+            Ok(value.into())
+        });
+        let values = values.collect::<Result<RowVec<_>>>()?;
+        check_cells(record, &self.fields)?;
+        self.check_surplus_cells(record)?;
+        encoder.add_row(
+            output,
+            record.line,
+            &self.fields,
+            |_| false,
+            |index| {
+                let is_value = |_: &_| record.cells[index] != *postgres_text::NULL_CELL.as_bytes();
+                (values.get(index).filter(is_value))
+                    .map(|value| decode_text(value))
+                    .transpose()
+            },
+        )
     }
 
     /// An unquoted delimiter in a value also adds an empty cell, if the row's last value is empty.
@@ -207,6 +263,33 @@ fn check_termination(record: &Record, options: &ImportOptions) -> Result<()> {
          complete, add the newline or pass --allow-missing-final-newline",
         record.line
     );
+    Ok(())
+}
+
+/// Fails if the record is also plausible in the text format of PostgreSQL, with other values.
+fn check_backslashes_are_data(
+    record: &Record,
+    fields: &[Field],
+    delimiter: u8,
+    options: &ImportOptions,
+) -> Result<()> {
+    if memchr::memchr(b'\\', record.cells.as_slice()).is_none() {
+        return Ok(());
+    }
+    for (index, cell) in record.cells.iter().enumerate() {
+        ensure!(
+            !may_be_escaped(cell, delimiter)
+                || record.is_quoted(index)
+                || options.null.as_deref().map(str::as_bytes) == Some(cell)
+                || fields
+                    .get(index)
+                    .is_some_and(|field| field.is_ignored(options)),
+            "{}: the backslash in {} may be an escape, as in a text dump of PostgreSQL; --escapes \
+             postgres reads such a file, and --escapes none keeps the backslash",
+            describe_location(record.line, fields, index),
+            quote_excerpt(&String::from_utf8_lossy(cell))
+        );
+    }
     Ok(())
 }
 

@@ -47,7 +47,7 @@ pub struct ImportOptions {
     /// Remove white space around keys and values.
     #[arg(long)]
     pub(super) trim: bool,
-    /// A value that means null, such as NULL or \N. An empty CSV cell always does.
+    /// A value that means null, such as NULL. An empty CSV cell always does.
     #[arg(long, value_name = "TEXT")]
     pub(super) null: Option<String>,
     /// Take CSV cells as they are: a leading apostrophe is data, and "" is empty text.
@@ -57,6 +57,10 @@ pub struct ImportOptions {
     /// data is refused]
     #[arg(long)]
     pub(super) quoting: Option<Quoting>,
+    /// The meaning of a backslash in an unquoted cell. [default: none, but a cell that could be
+    /// escaped is refused]
+    #[arg(long)]
+    pub(super) escapes: Option<Escapes>,
     /// The format. [default: from the file's extension or contents]
     #[arg(long)]
     pub(super) format: Option<Format>,
@@ -74,6 +78,15 @@ fn parse_encoding(name: &str) -> Result<&'static Encoding> {
 pub enum Quoting {
     /// It encloses the cell's value.
     Csv,
+    /// It is part of the value.
+    None,
+}
+
+/// The meaning of a backslash in an unquoted cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Escapes {
+    /// The text format of PostgreSQL's COPY: \N is null, an empty cell is empty text, and quotes are data.
+    Postgres,
     /// It is part of the value.
     None,
 }

@@ -609,3 +609,65 @@ fn refuses_keys_that_a_spreadsheet_has_changed_or_added() {
     });
     assert!(keys.is_empty(), "accepted keys: {keys:?}");
 }
+
+#[test]
+fn reads_a_text_dump_of_postgresql_only_with_its_option() {
+    let columns = [("s", Text), ("b", Bytes), ("n", Int)];
+    let cases = [
+        (r"Unit 4\nMain St\t1", "Unit 4\nMain St\t1"),
+        (r"Dock 2\\B", r"Dock 2\B"),
+        (r"\\N", r"\N"),
+        (r#""a"\r"#, "\"a\"\r"),
+        (r"\303\xa9\q\x", "éqx"),
+        ("'=1", "'=1"),
+        ("", ""),
+    ];
+    for (cell, text) in cases {
+        let file = format!("key\ts\tb\tn\nSUM\t{cell}\t\\\\x00ff\t\\N\n\\.\n");
+        let mut expected = Transaction::new();
+        expected.put(
+            "t",
+            "SUM",
+            &[("s", text.into()), ("b", b"\0\xff"[..].into())],
+        );
+        assert_eq!(
+            encode(&columns, file.as_bytes(), "--escapes postgres"),
+            Ok(expected)
+        );
+    }
+    let message = encode(&columns, b"a\t\\N\t\\N\t1\n", "--escapes postgres").unwrap_err();
+    assert!(message.contains("WITH (HEADER)"), "{message}");
+
+    for (delimiter, cell, flags) in [
+        ("\t", r"\N", ""),
+        (",", r"\N", "--verbatim"),
+        ("\t", r"a\nb", r"--null \N --quoting none --format tsv"),
+        ("|", r"a\\b", ""),
+    ] {
+        let file = format!("key,scan_count,city\na,1,{cell}\n").replace(',', delimiter);
+        let message = encode(&COLUMNS, file.as_bytes(), flags).unwrap_err();
+        assert!(message.starts_with("line 2, column 3 (city)"), "{message}");
+        assert!(message.contains("--escapes postgres"), "{message}");
+        let mut expected = Transaction::new();
+        expected.put("t", "a", &[("scan_count", 1.into()), ("city", cell.into())]);
+        assert_eq!(
+            encode(&COLUMNS, file.as_bytes(), "--escapes none"),
+            Ok(expected)
+        );
+    }
+}
+
+#[test]
+fn keeps_backslashes_that_no_text_dump_has() {
+    for (delimiter, cell, text) in [
+        ("\t", r"C:\Users\new", r"C:\Users\new"),
+        ("\t", r#""C:\new""#, r"C:\new"),
+        (",", r"C:\new", r"C:\new"),
+        (",", r#""\N""#, r"\N"),
+    ] {
+        let file = format!("key,scan_count,city\na,1,{cell}\n").replace(',', delimiter);
+        let mut expected = Transaction::new();
+        expected.put("t", "a", &[("scan_count", 1.into()), ("city", text.into())]);
+        assert_eq!(encode(&COLUMNS, file.as_bytes(), ""), Ok(expected));
+    }
+}
