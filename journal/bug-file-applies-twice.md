@@ -46,7 +46,8 @@ The rule for old receipts was at first off with these options, so a corrected re
   46 MiB. Without that condition it takes 427 MiB, and the test fails.
 - With `skip`, a row from before the import and an import with other options leave the same row and the same receipt. Both are refused, so a
   right retry of an old import that skipped a differing row fails too, and changes nothing.
-- If every differing row was updated after an old receipt, a retry and a correction leave the same state. The retry must succeed, and a
-  refusal would advise a new run id, which undoes the updates. The run succeeds, and warns that it cannot verify the options.
+- If every differing row was updated after an old receipt, a retry and a correction leave the same state. At first the run succeeded with a warning,
+  because a refusal that advises a new run id undoes the updates. But a job reads the exit status, so a correction was silently skipped. Only the operator knows which it is:
+  the run now fails, and names both `--accept-unverified-receipt`, which imports nothing, and a new `--run-id`.
 
-The tests are `receipt_without_rows_hash_*`. That of the last case, `receipt_without_rows_hash_reveals_other_options_after_an_update`, is an expected failure.
+The tests are `receipt_without_rows_hash_*`.

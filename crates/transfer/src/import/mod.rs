@@ -322,6 +322,7 @@ impl ImportRun<'_> {
                 continue;
             };
             let table = &job.table.name;
+            let mut is_unverified = false;
             if let Some(earlier_hash) = rows_hash {
                 ensure!(
                     !differences.has_other_rows(earlier_hash, self.summaries[index].rows_hash),
@@ -337,10 +338,7 @@ impl ImportRun<'_> {
                      either skipped existing rows of table {table} or gave other rows, as with \
                      other options; pass a new --run-id to import it again"
                 );
-                tracing::warn!(
-                    "cannot verify that the import at LSN {lsn} had the same options: its release \
-                     did not record them, and rows of table {table} have been updated since"
-                );
+                is_unverified = !self.options.accept_unverified_receipt;
             }
             if let Some(conflict) = differences.describe_conflict(table, lsn) {
                 bail!(
@@ -348,6 +346,13 @@ impl ImportRun<'_> {
                      a new --run-id to import it again"
                 );
             }
+            ensure!(
+                !is_unverified,
+                "{NOT_IMPORTED}: cannot verify that the import of the same input at LSN {lsn} had the \
+                 same options, as its release did not record them and rows of table {table} have \
+                 been updated since; if it had, pass --accept-unverified-receipt, which keeps those \
+                 updates; a new --run-id imports the input again, over them"
+            );
         }
         Ok(())
     }

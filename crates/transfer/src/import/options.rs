@@ -26,6 +26,10 @@ pub struct ImportOptions {
     /// Import a file again on purpose: it is applied once for each ID, such as a date.
     #[arg(long, value_name = "ID", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     pub(super) run_id: Option<String>,
+    /// Report a file as already imported although its receipt, of release 0.1.0, cannot show that the
+    /// options were the same. This imports nothing of that file.
+    #[arg(long)]
+    pub(super) accept_unverified_receipt: bool,
     /// Import nothing unless the files have exactly this many rows together.
     #[arg(long, value_name = "COUNT")]
     pub(super) expect_rows: Option<u64>,

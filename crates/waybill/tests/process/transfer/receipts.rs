@@ -261,9 +261,11 @@ async fn check_reruns_without_rows_hash(rows: &str, flags: &str) {
     let output = fixture.run(&format!("{command} --null NULL"));
     assert_contains(&output.expect_status(1).stderr, "gave other rows");
     Connection::connect(&fixture.cluster.addresses[0]).execute_for_number("COMMIT - PUT u a 1 s x");
-    let output = fixture.run(&command).expect_status(0);
-    assert_contains(&output.stdout, "already imported");
-    assert_contains(&output.stderr, "cannot verify");
+    let output = fixture.run(&command).expect_status(1);
+    assert_contains(&output.stderr, "pass --accept-unverified-receipt");
+    let output = fixture.run(&format!("{command} --accept-unverified-receipt"));
+    assert_contains(&output.expect_status(0).stdout, "already imported");
+    assert_eq!(fixture.run("export u").stdout, "key,s\na,x\n");
 }
 
 #[tokio::test]
@@ -285,7 +287,6 @@ async fn receipt_without_rows_hash_reveals_other_options_beside_duplicate_keys()
 }
 
 #[tokio::test]
-#[should_panic(expected = "the rerun succeeds and keeps the text NULL")]
 async fn receipt_without_rows_hash_reveals_other_options_after_an_update() {
     let fixture = Fixture::start().await;
     import_without_rows_hash(&fixture, "a,NULL\n", "--run-id r").await;
