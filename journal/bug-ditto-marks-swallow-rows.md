@@ -28,8 +28,8 @@ limited to three digits, which excludes postal codes (`keeps_text_that_only_rese
 With a limit of two digits, a second tester (a model) merged rows with `100"`. With three, a third one showed that `"Acme Ltd\n45, Main St, Suite 100"` is
 refused. Such a file has two readings, so the refusal stays, and `--quoting csv` imports it.
 
-## Expected failures
+## Limit
 
-`refuses_stray_quotes_that_form_valid_csv`. Its three rows are, byte for byte, what any RFC 4180 writer makes of one row with the
+`malformed_input_that_is_also_valid_imports_as_written` has two stray quotes. Its three rows are, byte for byte, what any RFC 4180 writer makes of one row with the
 value `Fragile\nb,2,x\nc,3,this side up`. A rule that refuses them also refuses `"Ada\nMain St 1, Springfield, IL 62704"`, an ordinary address
 whose lines fit the columns in the same way.

@@ -28,8 +28,15 @@ the undoing too, which a tester showed with an unreadable directory (`previous_f
 
 The cost is that these files are absent for two syncs, and after a kill in that time until the next export. An export of one
 file is unchanged. Switching all names through one symbolic link would avoid the absence, but a kill would leave links
-where consumers expect files, and some file systems have none. That was not built. The expected failure is
-`every_file_exists_throughout_the_renames`.
+where consumers expect files, and some file systems have none. That was not built.
+
+## One directory
+
+`--output-directory` writes a new directory, and exchanges it with the previous one by `renameat2(RENAME_EXCHANGE)`. That needs no lock and no undoing. Since it deletes the previous
+directory, it refuses one with any entry that has no manifest, both at its start and just before the exchange; otherwise `--output-directory .` would delete a user's files.
+
+A review by a model proposed to delete the lock and the renames above with that. They stay. Several unrelated paths are documented usage, and plain renames would again leave files of two
+snapshots to a reader that ignores manifests. A single file now needs them too, for its manifest. So absent files remain a limit of that form (`only_the_first_file_exists_throughout_the_renames`).
 
 ## Test
 

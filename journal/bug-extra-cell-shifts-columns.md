@@ -16,10 +16,10 @@ delimiter.
 
 `refuses_a_row_with_more_empty_cells_than_the_others` in `crates/transfer/src/import/tests.rs`.
 
-## Expected failures
+## Limit
 
-`refuses_an_unquoted_delimiter_in_every_row`, and `refuses_an_unquoted_delimiter_below_a_header_that_ends_with_a_delimiter`, in
-which the shifted row has as many cells as the header.
+`malformed_input_that_is_also_valid_imports_as_written` has an unquoted delimiter in every row, and one below a header that ends with a delimiter, where
+the shifted row has as many cells as the header.
 
 Each has the same bytes as a right file that imports today, so no rule can refuse only the wrong one. Take a writer that ends each value
 with a delimiter, and omits nulls at the end of a row. It writes the name `Visser` with the note ` Ada` as `b,Visser, Ada,`, and the name `Roth`

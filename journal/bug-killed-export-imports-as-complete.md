@@ -18,11 +18,15 @@ byte, the complete file of a table with n rows. The same holds for gzip files th
 empty JSON Lines file. A trailer would make the export invalid for other CSV readers, and other programs write none.
 Single-member gzip and `--expect-rows` carry the missing fact.
 
+## A manifest for files
+
+For a file, the fact can lie beside it. An export writes `FILE.waybill-manifest` with the row count, and an import checks it if it is there. One manifest per export was the
+alternative, but an import is given files, which may come from several exports or directories. A checksum was left out: people correct exported values in a spreadsheet,
+and that should import. Adding or removing rows needs the manifest deleted, or `--expect-rows`.
+
+The manifest joins the [renames](bug-export-replaces-files.md) as a later file, so a kill leaves it absent, never beside another export's file.
+
 ## Test
 
-`only_the_last_write_to_a_stream_completes_a_line` in `crates/transfer/src/export/chunks.rs`.
-
-## Expected failures
-
-`refuses_input_that_is_cut_between_rows` in `crates/transfer/src/import/tests.rs`, and
-`transfer::gzip_that_is_cut_between_members_is_refused`.
+`only_the_last_write_to_a_stream_completes_a_line` in `crates/transfer/src/export/chunks.rs`, and `manifest_reveals_an_exported_file_that_is_cut_between_rows`.
+`malformed_input_that_is_also_valid_imports_as_written` and `stream_that_is_cut_between_gzip_members_is_refused_only_with_a_row_count` assert the limit for other input.

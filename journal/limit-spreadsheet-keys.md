@@ -9,4 +9,4 @@ keys writes the same bytes, and those files import today. Nothing else in a file
 
 ## Test
 
-`refuses_keys_that_a_spreadsheet_has_changed_or_added` in `crates/transfer/src/import/tests.rs` is an expected failure.
+`malformed_input_that_is_also_valid_imports_as_written` in `crates/transfer/src/import/tests.rs` asserts each of the four keys.

@@ -29,6 +29,8 @@ pub struct Job {
     /// Only an import knows them.
     pub required_columns: Vec<String>,
     pub file: PathBuf,
+    /// What the manifest of the file says. Only an import knows it.
+    pub exported_row_count: Option<u64>,
     /// The name of the field that holds each part of the key. Never empty.
     pub key_names: Vec<String>,
     /// Whether `--key` gave the names. Only such a field can also be a column.
@@ -46,6 +48,7 @@ impl Job {
             table,
             required_columns: Vec::new(),
             file: file.to_owned(),
+            exported_row_count: None,
         }
     }
 }

@@ -9,6 +9,7 @@ mod ambiguity;
 mod export;
 mod import;
 mod job;
+mod manifest;
 mod notation;
 mod overload;
 mod postgres_text;

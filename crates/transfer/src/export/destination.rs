@@ -15,11 +15,13 @@ use super::lock::{LOCK_FILE_NAME, lock_directories};
 use crate::STANDARD_STREAM;
 use crate::job::{MAX_LINK_COUNT, resolve_path};
 
-const OWNER_MODE: u32 = 0o600;
+pub const OWNER_MODE: u32 = 0o600;
 const GROUP_MASK: u32 = 0o060;
+/// The bits of a directory's owner and group, and the one that gives new files that group.
+const DIRECTORY_MASK: u32 = 0o2770;
 const ACL_ATTRIBUTE: &str = "system.posix_acl_access";
 const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
-const TEMPORARY_PREFIX: &str = ".waybill-export-";
+pub const TEMPORARY_PREFIX: &str = ".waybill-export-";
 /// The kernel appends this to the link `/proc/PID/fd/N` of a deleted file.
 const DELETED_SUFFIX: &[u8] = b" (deleted)";
 
@@ -93,7 +95,11 @@ impl Destination {
         if path.as_os_str().as_encoded_bytes().ends_with(b"/") {
             return Err(io::ErrorKind::IsADirectory.into());
         }
-        let path = resolve_output_path(path)?;
+        Self::replace_file(resolve_output_path(path)?)
+    }
+
+    /// As [`Self::open`], for whatever has the absolute `path`.
+    pub fn replace_file(path: PathBuf) -> io::Result<(Self, File)> {
         let (file, temporary) = tempfile::Builder::new()
             .prefix(TEMPORARY_PREFIX)
             .permissions(Permissions::from_mode(OWNER_MODE))
@@ -253,12 +259,12 @@ fn restore_files(replacements: &mut [Replacement]) -> Result<()> {
     Ok(())
 }
 
-fn sync_directory(file_path: &Path) -> io::Result<()> {
+pub fn sync_directory(file_path: &Path) -> io::Result<()> {
     File::open(get_directory(file_path))?.sync_all()
 }
 
 /// Returns whether `path` has a file, whose access `file` has then received.
-fn copy_access_if_present(path: &Path, file: &File) -> io::Result<bool> {
+pub fn copy_access_if_present(path: &Path, file: &File) -> io::Result<bool> {
     let Ok(replaced) = path.metadata() else {
         return Ok(false);
     };
@@ -289,14 +295,15 @@ fn copy_group_access(path: &Path, replaced: &Metadata, file: &File) -> io::Resul
     }
     // The new file may have inherited the default ACL of its directory.
     if let Ok(()) | Err(Errno::NODATA | Errno::NOTSUP) = fremovexattr(file, ACL_ATTRIBUTE) {
-        file.set_permissions(Permissions::from_mode(
-            OWNER_MODE | replaced.mode() & GROUP_MASK,
-        ))?;
+        file.set_permissions(Permissions::from_mode(match replaced.is_dir() {
+            true => replaced.mode() & DIRECTORY_MASK,
+            false => OWNER_MODE | replaced.mode() & GROUP_MASK,
+        }))?;
     }
     Ok(())
 }
 
-fn get_directory(absolute_path: &Path) -> &Path {
+pub fn get_directory(absolute_path: &Path) -> &Path {
     absolute_path.parent().unwrap_or(absolute_path)
 }
 
@@ -430,11 +437,10 @@ mod tests {
         min_file_count
     }
 
+    /// The documented limit of files without an output directory.
     #[test]
-    #[should_panic(expected = "a kill can leave a file absent")]
-    fn every_file_exists_throughout_the_renames() {
-        let min_file_count = check_intermediate_states(None);
-        assert_eq!(min_file_count, 3, "a kill can leave a file absent");
+    fn only_the_first_file_exists_throughout_the_renames() {
+        assert_eq!(check_intermediate_states(None), 1);
     }
 
     #[test]

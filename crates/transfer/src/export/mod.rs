@@ -3,7 +3,9 @@
 
 mod chunks;
 mod destination;
+mod directory;
 mod lock;
+mod outputs;
 mod rows;
 
 use std::fmt;
@@ -17,9 +19,10 @@ use tokio::task::spawn_blocking;
 use waybill_client::{Client, Lsn, PagedScan, RowPage, Scan, Snapshot, TableDefinition};
 
 use self::chunks::{Chunk, ChunkEncoder, ChunkWriter};
-use self::destination::{Destination, publish_files};
+use self::outputs::Outputs;
 use self::rows::{CsvOptions, RowFormatter};
 use crate::job::{Job, KeyOptions, plan_jobs};
+use crate::manifest::Manifest;
 use crate::{
     Format, STANDARD_STREAM, get_content_extension, has_gzip_extension, ignore_memory_refusal,
 };
@@ -43,6 +46,10 @@ pub struct ExportOptions {
     /// More pairs of a table and its file, which are exported from the same snapshot.
     #[arg(value_name = "TABLE FILE")]
     other_pairs: Vec<String>,
+    /// Write the files into this directory, and replace it as a whole with one rename. It must hold
+    /// nothing but an earlier export.
+    #[arg(long, value_name = "DIR")]
+    output_directory: Option<PathBuf>,
     #[command(flatten)]
     keys: KeyOptions,
     /// Export only the rows whose key starts with this text.
@@ -62,7 +69,8 @@ impl ExportOptions {
     /// Returns whether rows go to standard output, a pipe or a device instead of a file.
     pub fn has_stream(&self) -> bool {
         let mut other_files = self.other_pairs.iter().skip(1).step_by(2).map(Path::new);
-        destination::is_stream(&self.file) || other_files.any(destination::is_stream)
+        self.output_directory.is_none()
+            && (destination::is_stream(&self.file) || other_files.any(destination::is_stream))
     }
 }
 
@@ -106,8 +114,8 @@ pub async fn export_tables(
     let result = write_files(&snapshot, &tables, options, &report_progress).await;
     // If this fails, the node releases the snapshot after its timeout.
     let _ = snapshot.close().await;
-    let (report, destinations) = result?;
-    publish_files(destinations).await?;
+    let (report, outputs) = result?;
+    outputs.publish().await?;
     Ok(report)
 }
 
@@ -131,16 +139,17 @@ async fn write_files(
     tables: &[TableDefinition],
     options: &ExportOptions,
     report_progress: impl Fn(u64),
-) -> Result<(ExportReport, Vec<Destination>)> {
+) -> Result<(ExportReport, Outputs)> {
     let first = (&*options.table, &*options.file);
     let jobs = plan_jobs(tables, first, &options.other_pairs, &options.keys)?;
     let describe_file = |job: &Job| format!("cannot write {}", job.file.display());
     let mut row_count = 0;
-    let mut destinations = Vec::new();
+    let mut outputs = Outputs::create(options.output_directory.as_deref())?;
+    let lsn = snapshot.get_lsn();
     for job in &jobs {
         let format = choose_format(&job.file, options.format)?;
-        let (destination, file) =
-            Destination::open(&job.file).with_context(|| describe_file(job))?;
+        let (file, is_stream) =
+            (outputs.add_file(&job.file)).with_context(|| describe_file(job))?;
         let formatter = Arc::new(RowFormatter::new(
             format,
             options.csv,
@@ -150,7 +159,7 @@ async fn write_files(
         let encoder = ChunkEncoder {
             terminator: formatter.get_terminator(),
             is_gzip: has_gzip_extension(&job.file),
-            is_stream: matches!(destination, Destination::Stream),
+            is_stream,
         };
         let header = formatter.format_header();
         let (part_sender, parts) = mpsc::channel(QUEUE_CAPACITY);
@@ -160,11 +169,15 @@ async fn write_files(
         let encode_page = move |page| Ok(encoder.encode_lines(formatter.format_page(&page)?)?);
         let fetched = fetch_pages(pages, encode_page, part_sender, &report_progress).await;
         writer.await?.with_context(|| describe_file(job))?;
-        row_count += fetched?;
-        destinations.push(destination);
+        let manifest = Manifest {
+            table: job.table.name.clone(),
+            lsn,
+            row_count: fetched?,
+        };
+        (outputs.add_manifest(&job.file, &manifest)).with_context(|| describe_file(job))?;
+        row_count += manifest.row_count;
     }
-    let lsn = snapshot.get_lsn();
-    Ok((ExportReport { lsn, row_count }, destinations))
+    Ok((ExportReport { lsn, row_count }, outputs))
 }
 
 enum OutputPart {

@@ -35,6 +35,7 @@ use self::reader::{BatchReader, InputSummary, SharedState};
 use self::receipt::{EarlierImport, Receipt, find_earlier_imports};
 use self::source::Source;
 use crate::job::{Job, plan_jobs};
+use crate::manifest::Manifest;
 
 /// Keeps an unreachable primary from delaying the report of an error.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -81,6 +82,10 @@ pub async fn import_files(
     let tables = client.list_tables().await?;
     let mut jobs = plan_jobs(&tables, first, &options.other_pairs, &options.keys)?;
     for job in &mut jobs {
+        if options.expect_rows.is_none() {
+            let manifest = Manifest::read_beside(&job.file).context(NOT_IMPORTED)?;
+            job.exported_row_count = manifest.map(|manifest| manifest.row_count);
+        }
         job.required_columns = client.get_schema(&job.table.name).await?.required_columns;
     }
     let describe_file = |job: &Job| format!("{NOT_IMPORTED}: cannot read {}", job.file.display());

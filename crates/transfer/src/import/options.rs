@@ -30,7 +30,8 @@ pub struct ImportOptions {
     /// options were the same. This imports nothing of that file.
     #[arg(long)]
     pub(super) accept_unverified_receipt: bool,
-    /// Import nothing unless the files have exactly this many rows together.
+    /// Import nothing unless the files have exactly this many rows together. [default: for each
+    /// file, the count in the manifest that an export has written beside it, if any]
     #[arg(long, value_name = "COUNT")]
     pub(super) expect_rows: Option<u64>,
     /// Accept a CSV file whose last row has no line break, although it may be truncated.

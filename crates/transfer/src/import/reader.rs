@@ -14,6 +14,7 @@ use super::source::Source;
 use super::{ImportOptions, csv_rows, json_rows};
 use crate::Format;
 use crate::job::Job;
+use crate::manifest::MANIFEST_SUFFIX;
 
 /// The number of encoded batches that may wait for the connection.
 const QUEUE_CAPACITY: usize = 16;
@@ -156,6 +157,15 @@ pub fn encode_rows(
     }
     check_duplicate_keys(key_hashes)?;
     check_duplicate_rows(row_hashes)?;
+    if let Some(expected_count) = job.exported_row_count {
+        ensure!(
+            row_count == expected_count,
+            "the file has {row_count} rows, but its export wrote {expected_count}, so it may be an \
+             incomplete copy; if it was changed on purpose, delete its {MANIFEST_SUFFIX} file or \
+             pass --expect-rows"
+        );
+        return Ok(row_count);
+    }
     // Without a header, nothing tells an empty table from the output of a program that failed.
     ensure!(
         row_count > 0 || !is_json || options.expect_rows.is_some(),

@@ -568,46 +568,40 @@ fn mergeable_values_do_not_count_toward_the_row_limit() {
     encode(&COLUMNS, file.as_bytes(), "").unwrap();
 }
 
+/// Each is, byte for byte, a right file with these rows. `docs/import-export.md` states the limits.
 #[test]
-#[should_panic(expected = "the truncated input is accepted")]
-fn refuses_input_that_is_cut_between_rows() {
-    let file = "key,scan_count,city\na,1,x\nb,2,y\n";
-    let prefix = file.strip_suffix("b,2,y\n").unwrap();
-    encode(&COLUMNS, prefix.as_bytes(), "").expect_err("the truncated input is accepted");
-}
-
-#[test]
-#[should_panic(expected = "the shifted row is accepted")]
-fn refuses_an_unquoted_delimiter_in_every_row() {
-    let file = b"key,name,note\na,Roth, Eva,\nb,Visser, Ada,\n";
-    encode(&[("name", Text), ("note", Text)], file, "").expect_err("the shifted row is accepted");
-}
-
-#[test]
-#[should_panic(expected = "the shifted row is accepted")]
-fn refuses_an_unquoted_delimiter_below_a_header_that_ends_with_a_delimiter() {
-    let file = b"key,name,note,\na,Roth,\nb,Visser, Ada,\n";
-    encode(&[("name", Text), ("note", Text)], file, "").expect_err("the shifted row is accepted");
-}
-
-#[test]
-#[should_panic(expected = "three rows are accepted as one")]
-fn refuses_stray_quotes_that_form_valid_csv() {
-    let file = b"key,scan_count,city\na,1,\"Fragile\nb,2,x\nc,3,this side up\"\n";
-    encode(&COLUMNS, file, "").expect_err("three rows are accepted as one");
-}
-
-#[test]
-#[should_panic(expected = "accepted keys")]
-fn refuses_keys_that_a_spreadsheet_has_changed_or_added() {
-    let mut keys = vec!["1.23457E17", "123.0", "=\"00123\"", "AMS Total"];
-    keys.retain(|key| {
-        let mut unchanged = Transaction::new();
-        unchanged.put("t", *key, &[("scan_count", 1.into())]);
-        let file = format!("key,scan_count,city\n{key},1,\n");
-        encode(&COLUMNS, file.as_bytes(), "") == Ok(unchanged)
-    });
-    assert!(keys.is_empty(), "accepted keys: {keys:?}");
+fn malformed_input_that_is_also_valid_imports_as_written() {
+    let cases: [(_, &[[&str; 3]]); _] = [
+        // Cut between two rows.
+        ("key,name,note\na,x,y\n", &[["a", "x", "y"]]),
+        // An unquoted delimiter in every row, or below a header that ends with a delimiter.
+        (
+            "key,name,note\na,Roth, Eva,\nb,Visser, Ada,\n",
+            &[["a", "Roth", " Eva"], ["b", "Visser", " Ada"]],
+        ),
+        (
+            "key,name,note,\na,Roth,x,\nb,Visser, Ada,\n",
+            &[["a", "Roth", "x"], ["b", "Visser", " Ada"]],
+        ),
+        // Stray quotes.
+        (
+            "key,name,note\na,1,\"Fragile\nb,2,x\nc,3,this side up\"\n",
+            &[["a", "1", "Fragile\nb,2,x\nc,3,this side up"]],
+        ),
+        // Keys that a spreadsheet has changed or added.
+        (
+            "key,name,note\n1.23457E17,x,y\n123.0,x,y\n=\"00123\",x,y\nAMS Total,x,y\n",
+            &["1.23457E17", "123.0", "=\"00123\"", "AMS Total"].map(|key| [key, "x", "y"]),
+        ),
+    ];
+    for (file, rows) in cases {
+        let mut expected = Transaction::new();
+        for &[key, name, note] in rows {
+            expected.put("t", key, &[("name", name.into()), ("note", note.into())]);
+        }
+        let result = encode(&[("name", Text), ("note", Text)], file.as_bytes(), "");
+        assert_eq!(result, Ok(expected), "{file}");
+    }
 }
 
 #[test]

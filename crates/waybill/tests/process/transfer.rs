@@ -259,8 +259,7 @@ async fn truncated_input_imports_nothing() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the truncated input is accepted")]
-async fn gzip_that_is_cut_between_members_is_refused() {
+async fn stream_that_is_cut_between_gzip_members_is_refused_only_with_a_row_count() {
     let fixture = Fixture::start().await;
     let mut members = Vec::new();
     for name in ["a", "b"] {
@@ -277,8 +276,10 @@ async fn gzip_that_is_cut_between_members_is_refused() {
     fixture
         .run_with_input("import a - --expect-rows 2", &members.concat())
         .expect_status(0);
+    let output = fixture.run_with_input("import t - --expect-rows 2", &members[0]);
+    assert_contains(&output.expect_status(1).stderr, "has 1 rows");
     let output = fixture.run_with_input("import t -", &members[0]);
-    assert_ne!(output.status, Some(0), "the truncated input is accepted");
+    assert_contains(&output.expect_status(0).stdout, "imported 1 rows");
 }
 
 #[tokio::test]

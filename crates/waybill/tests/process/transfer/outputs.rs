@@ -10,7 +10,7 @@ use waybill_testkit::Process;
 
 use super::{Fixture, generate_csv};
 use crate::harness::{
-    Node, Proxy, build_command, report_skip, run_command, send_signal, wait_until,
+    Node, Proxy, assert_contains, build_command, report_skip, run_command, send_signal, wait_until,
 };
 
 #[tokio::test]
@@ -153,4 +153,40 @@ async fn export_advances_the_offset_of_an_inherited_descriptor() {
     ]);
     run_command(shell.current_dir(&fixture.files));
     assert_eq!(fs::read(fixture.get_path("rows")).unwrap(), b"key,n\nend\n");
+}
+
+#[tokio::test]
+async fn manifest_reveals_an_exported_file_that_is_cut_between_rows() {
+    let fixture = Fixture::start().await;
+    fixture.cluster.create_table("u").await;
+    (fixture.run_with_input("import t -", b"key,n\na,1\nb,2\n")).expect_status(0);
+    std::os::unix::fs::symlink("t.csv", fixture.get_path("link.csv")).unwrap();
+    for (arguments, path) in [
+        ("t link.csv", "t.csv"),
+        ("t t.csv", "link.csv"),
+        ("t t.jsonl", "t.jsonl"),
+        ("u u.csv t t.csv --output-directory out", "out/t.csv"),
+        ("u u.csv t t.csv --output-directory out/", "out/t.csv"),
+    ] {
+        fixture.run(&format!("export {arguments}")).expect_status(0);
+        let text = fs::read_to_string(fixture.get_path(path)).unwrap();
+        let (first_rows, _) = text.trim_end().rsplit_once('\n').unwrap();
+        fs::write(fixture.get_path(path), format!("{first_rows}\n")).unwrap();
+        let output = fixture.run(&format!("import u {path}")).expect_status(1);
+        assert_contains(
+            &output.stderr,
+            "the file has 1 rows, but its export wrote 2",
+        );
+    }
+    assert_eq!(fixture.read_table("u").await, []);
+
+    fixture.run("export u empty.jsonl").expect_status(0);
+    fixture.run("import u empty.jsonl").expect_status(0);
+    fixture
+        .run("import u t.csv --expect-rows 1")
+        .expect_status(0);
+    fs::write(fixture.get_path("t.jsonl.waybill-manifest"), "{").unwrap();
+    let output = fixture.run("import u t.jsonl").expect_status(1);
+    assert_contains(&output.stderr, "cannot read the manifest");
+    fixture.run("export t a.waybill-manifest").expect_status(1);
 }

@@ -17,6 +17,8 @@ async fn rows_that_resemble_syntax_import_back() {
         (&["depot"], &["AMS/1", "AMS"], "csv", "--key Depot,id"),
         (&["depot"], &["SUM/1", "SUM"], "csv", "--key depot,id"),
         (&["depot"], &["/1", ""], "jsonl", "--key depot,id"),
+        (&["note"], &["a", "\\N"], "csv", ""),
+        (&["note"], &["a\\tb", "C:\\new"], "tsv", ""),
         (&["label"], &["Key", "Label"], "csv", ""),
         (&["label"], &["label", "key"], "csv", ""),
     ];
