@@ -13,12 +13,14 @@ run_checker() {
 }
 
 run_checker faults --fault-count 1 --round-seconds 15
+run_checker faults --fault-count 1 --round-seconds 15 --indexes
 run_checker chain-crash
 run_checker chain-crash --sync-followers 0
 run_checker large-log
 run_checker lagging-follower
 run_checker lagging-follower --sync-followers 0
 run_checker failover
+run_checker failover --indexes
 run_checker failover --sync-followers 0
 run_checker failover --sync-followers 2
 run_checker failover --sync-followers 2 --faults quorum-outage,slow-disks

@@ -28,6 +28,9 @@ pub struct LoadArguments {
     /// Tracking reads per second at scale 1. Each takes about 1.5 KB of memory in the history.
     #[arg(long, default_value_t = 20_000)]
     pub read_rate: u64,
+    /// Adds indexes and `FIND`s. A read may then report an LSN that no client's commit has.
+    #[arg(long)]
+    pub indexes: bool,
 }
 
 fn parse_scale(text: &str) -> Result<f64> {
@@ -41,7 +44,10 @@ fn parse_scale(text: &str) -> Result<f64> {
 
 impl LoadArguments {
     pub fn get_options(&self) -> LoadOptions {
-        LoadOptions::with_scale(self.scale, self.commit_rate, self.read_rate)
+        LoadOptions {
+            has_indexes: self.indexes,
+            ..LoadOptions::with_scale(self.scale, self.commit_rate, self.read_rate)
+        }
     }
 }
 

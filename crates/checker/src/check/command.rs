@@ -104,6 +104,22 @@ pub struct Condition<'a> {
 pub enum Query<'a> {
     Get { table: &'a [u8], key: &'a [u8] },
     Scan { table: &'a [u8], scan: Scan<'a> },
+    Find { table: &'a [u8], find: Find<'a> },
+}
+
+#[derive(Default)]
+pub struct Find<'a> {
+    pub index: Option<&'a [u8]>,
+    pub equal_values: Vec<&'a [u8]>,
+    pub prefix: Option<&'a [u8]>,
+    pub from: Option<&'a [u8]>,
+    pub before: Option<&'a [u8]>,
+    pub conditions: Vec<Condition<'a>>,
+    pub columns: Option<Vec<&'a [u8]>>,
+    pub is_reverse: bool,
+    pub cursor: Option<&'a [u8]>,
+    /// `None` stands for `COUNT`.
+    pub limit: Option<usize>,
 }
 
 #[derive(Default)]
@@ -274,6 +290,9 @@ impl<'a> Arguments<'a> {
                 key: self.take_bytes()?,
             });
         }
+        if name == b"FIND" {
+            return self.take_find().map(|find| Query::Find { table, find });
+        }
         let mut scan = Scan::default();
         loop {
             match self.take_bytes()? {
@@ -288,6 +307,32 @@ impl<'a> Arguments<'a> {
         }
         scan.limit = self.take_number()?;
         Ok(Query::Scan { table, scan })
+    }
+
+    fn take_find(&mut self) -> Result<Find<'a>> {
+        let take_list = |rest: &mut Self| -> Result<Vec<_>> {
+            (0..rest.take_number::<usize>()?)
+                .map(|_| rest.take_bytes())
+                .collect()
+        };
+        let mut find = Find::default();
+        while find.limit.is_none() {
+            match self.take_bytes()? {
+                b"INDEX" => find.index = Some(self.take_bytes()?),
+                b"EQ" => find.equal_values = take_list(self)?,
+                b"PREFIX" => find.prefix = Some(self.take_bytes()?),
+                b"FROM" => find.from = Some(self.take_bytes()?),
+                b"BEFORE" => find.before = Some(self.take_bytes()?),
+                b"WHERE" => find.conditions.push(self.take_condition()?),
+                b"COLUMNS" => find.columns = Some(take_list(self)?),
+                b"REV" => find.is_reverse = true,
+                b"CURSOR" => find.cursor = Some(self.take_bytes()?),
+                b"LIMIT" => find.limit = Some(self.take_number()?),
+                b"COUNT" => break,
+                word => bail!("unknown FIND option {}", word.escape_ascii()),
+            }
+        }
+        Ok(find)
     }
 
     fn parse_all<T>(mut self, take_item: impl Fn(&mut Self) -> Result<T>) -> Result<Vec<T>> {

@@ -6,6 +6,7 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 use anyhow::{Context, Result, bail, ensure};
 
 use super::command::{Query, Scan};
+use super::finds::Cursors;
 use super::model::{Datum, Key, Model, Row, Table};
 use crate::resp::{Value, parse_number};
 
@@ -16,7 +17,9 @@ pub struct Comparator {
     pub commit_lsns: Vec<u64>,
     /// For each version seen in a row of a chained commit, the LSN of that commit.
     version_owners: HashMap<u64, u64>,
+    cursors: Cursors,
     pub row_count: u64,
+    pub find_count: u64,
 }
 
 impl Comparator {
@@ -44,12 +47,13 @@ impl Comparator {
         query: &Query<'a>,
         result: &Value,
     ) -> Result<()> {
-        let (Query::Get { table, .. } | Query::Scan { table, .. }) = query;
+        let (Query::Get { table, .. } | Query::Scan { table, .. } | Query::Find { table, .. }) =
+            query;
         let table = model
             .tables
             .get(table)
             .context("the table does not exist")?;
-        let upper_bound;
+        let (upper_bound, mut columns) = (get_upper_bound(query), None);
         let (expected, actual) = match query {
             Query::Get { key, .. } => {
                 let expected = Vec::from_iter(table.rows.get_key_value(&Key::new(key)));
@@ -60,17 +64,37 @@ impl Comparator {
                 };
                 (expected, actual)
             }
-            Query::Scan { scan, .. } => {
-                upper_bound = get_upper_bound(scan);
+            Query::Find { find, .. } => {
+                self.find_count += 1;
+                let [cursor, page] = result.as_tuple()?;
+                let rows =
+                    (model.indexes).select_rows(table, find, self.cursors.find_start(find)?)?;
+                let row_count =
+                    self.cursors
+                        .record_page(find, cursor, rows.iter().map(|row| &row.0))?;
+                if find.limit.is_none() {
+                    let count = page.as_integer()?;
+                    ensure!(
+                        count == row_count as u64,
+                        "the count is {count}, expected {row_count}"
+                    );
+                    return Ok(());
+                }
+                columns = find.columns.as_deref();
+                let rows = rows.into_iter().take(row_count);
                 (
-                    scan_table(table, scan, upper_bound.as_deref()),
-                    result.as_array()?,
+                    rows.map(|(_, key, row)| (key, row)).collect(),
+                    page.as_array()?,
                 )
             }
+            Query::Scan { scan, .. } => (
+                scan_table(table, scan, upper_bound.as_deref()),
+                result.as_array()?,
+            ),
         };
         for (index, (key, row)) in expected.iter().enumerate() {
             let comparison = match actual.get(index) {
-                Some(actual) => self.compare_row(model, table, key.bytes, row, actual),
+                Some(actual) => self.compare_row(model, (table, columns), key.bytes, row, actual),
                 None => Err(anyhow::anyhow!("the row is missing")),
             };
             comparison.with_context(|| {
@@ -92,10 +116,11 @@ impl Comparator {
         Ok(())
     }
 
+    /// Expects only the `selected_columns`, if there are any.
     fn compare_row(
         &mut self,
         model: &Model,
-        table: &Table,
+        (table, selected_columns): (&Table, Option<&[&[u8]]>),
         key: &[u8],
         row: &Row,
         actual: &Value,
@@ -110,6 +135,9 @@ impl Comparator {
         );
         self.compare_version(model, row, version)?;
         let mut remaining = row.values.clone();
+        for (value, (name, _)) in remaining.iter_mut().zip(&table.columns) {
+            value.take_if(|_| selected_columns.is_some_and(|names| !names.contains(name)));
+        }
         for pair in columns.as_array()?.chunks(2) {
             let [name, text] = pair else {
                 bail!("a column has no value")
@@ -157,7 +185,10 @@ impl Comparator {
 }
 
 /// Returns the exclusive upper bound that `PREFIX` and `BEFORE` imply together.
-fn get_upper_bound(scan: &Scan) -> Option<Vec<u8>> {
+fn get_upper_bound(query: &Query) -> Option<Vec<u8>> {
+    let Query::Scan { scan, .. } = query else {
+        return None;
+    };
     let last_index = scan.prefix.iter().rposition(|&byte| byte != 0xff);
     let prefix_end =
         last_index.map(|index| [&scan.prefix[..index], &[scan.prefix[index] + 1]].concat());

@@ -6,6 +6,7 @@
 
 mod command;
 mod compare;
+mod finds;
 mod hidden_commits;
 mod imports;
 mod model;
@@ -79,6 +80,7 @@ pub struct Statistics {
     pub duplicate_reply_count: u64,
     pub read_count: u64,
     pub compared_row_count: u64,
+    pub compared_find_count: u64,
     pub compared_digest_count: u64,
 }
 

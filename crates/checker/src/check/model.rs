@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, HashSet};
 
 use super::command::{Action, Condition, Operation, Pairs};
+use super::finds::Indexes;
 use crate::resp::parse_number;
 
 const MAX_KEY_BYTES: usize = 4 << 10;
@@ -74,7 +75,7 @@ impl<'a> Table<'a> {
     }
 
     /// Returns the index of `column`, and `text` converted to the column's type.
-    fn convert_value(
+    pub fn convert_value(
         &self,
         column: &[u8],
         text: &'a [u8],
@@ -118,6 +119,7 @@ pub struct Transaction<'a> {
 #[derive(Default)]
 pub struct Model<'a> {
     pub tables: BTreeMap<&'a [u8], Table<'a>>,
+    pub indexes: Indexes<'a>,
     /// The commits that may span several frames. Rows of all others have the commit's LSN as version.
     pub chained_lsns: HashSet<u64>,
     /// The table, key and previous row of each write of the running transaction.
@@ -281,6 +283,7 @@ impl<'a> Model<'a> {
         if row_bytes > MAX_ROW_BYTES {
             return Err(Rejection::Invalid);
         }
+        require(!self.indexes.has_duplicate(name, table, key, &row))?;
         self.written_bytes += row_bytes;
         self.undo_log.push((name, key, table.rows.insert(key, row)));
         Ok(0)

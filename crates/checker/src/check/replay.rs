@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail};
 
 use super::command::{Command, Operation, Query};
 use super::compare::{Comparator, compare_tables};
+use super::finds::{Indexes, is_temporary_index};
 use super::hidden_commits::HiddenCommits;
 use super::imports::Imports;
 use super::model::{Model, Rejection, Transaction};
@@ -70,6 +71,7 @@ pub fn replay_history<'a>(
         matched_reads: HashMap::new(),
         report,
     };
+    replay.model.indexes = Indexes::from_history(entries.iter().map(|entry| entry.exchange))?;
     for (lsn, step, entry) in list_steps(entries, outcomes, timeline) {
         match step {
             Step::Write => {
@@ -89,6 +91,7 @@ pub fn replay_history<'a>(
         }
     }
     replay.retire_errors(u64::MAX);
+    replay.report.statistics.compared_find_count = replay.comparator.find_count;
     replay.report.statistics.compared_row_count = replay.comparator.row_count;
     Ok(())
 }
@@ -221,7 +224,11 @@ impl<'a> Replay<'a, '_> {
         let exchange = entry.exchange;
         self.report.statistics.read_count += 1;
         let last_commit_lsn = self.comparator.commit_lsns.last().copied().unwrap_or(0);
-        if lsn != last_commit_lsn && !self.hidden_commits.assign_lsn(lsn) {
+        // The primary makes any number of commits by itself to build and sweep indexes.
+        if lsn != last_commit_lsn
+            && self.model.indexes.is_empty()
+            && !self.hidden_commits.assign_lsn(lsn)
+        {
             let message = format!(
                 "LSN {lsn} is not a commit's; the previous commit has LSN {last_commit_lsn}"
             );
@@ -284,7 +291,12 @@ impl<'a> Replay<'a, '_> {
                 Claim::TableAbsent(vec![table])
             }
             Command::Read { queries, .. } => {
-                Claim::TableAbsent(queries.parse_queries()?.iter().map(get_table).collect())
+                let queries = queries.parse_queries()?;
+                if matches!(&queries[..], [Query::Find { find, .. }] if find.index.is_some_and(is_temporary_index))
+                {
+                    return Ok(());
+                }
+                Claim::TableAbsent(queries.iter().map(get_table).collect())
             }
             _ => unreachable!("list_steps opens windows only for commits and reads"),
         };
@@ -334,7 +346,7 @@ impl<'a> Replay<'a, '_> {
 }
 
 fn get_table<'a>(query: &Query<'a>) -> &'a [u8] {
-    let (Query::Get { table, .. } | Query::Scan { table, .. }) = query;
+    let (Query::Get { table, .. } | Query::Scan { table, .. } | Query::Find { table, .. }) = query;
     table
 }
 

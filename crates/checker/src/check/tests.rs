@@ -434,3 +434,29 @@ fn history_file_round_trips() -> anyhow::Result<()> {
     assert_eq!(read_history(file.path())?, history);
     Ok(())
 }
+
+#[test]
+fn finds_follow_their_index_conditions_and_cursors() {
+    assert_detects(
+        "INDEX.CREATE - t i 1 n UNIQUE -> 2
+         COMMIT a PUT t a 2 n 10 s x PUT t b 2 n 9 s y PUT t c 1 s z -> 3
+         COMMIT b PUT t d 1 n 9 -> -CONFLICT operation=0
+         READ FIND t INDEX i COLUMNS 1 s LIMIT 1 -> [4 [[first [[b 3 [s y]]]]]]
+         READ FIND t INDEX i CURSOR first LIMIT 5 -> [4 [[nil [[a 3 [n '10 s x]]]]]]
+         READ FIND t WHERE s GT x REV COUNT -> [4 [[nil 2]]]",
+        &[
+            ("-CONFLICT operation=0", "4", Serializability),
+            ("d 1 n 9", "d 1 n 8", JustifiedError),
+            ("[s y]", "[n '9 s y]", ReadState),
+            ("[first [[b", "[nil [[b", ReadState),
+            ("[nil [[a 3 [n '10 s x]]]]", "[nil []]", ReadState),
+            ("[nil [[a", "[second [[a", ReadState),
+            ("[nil 2]", "[nil 3]", ReadState),
+            (
+                "[4 [[nil [[a 3 [n '10 s x]]]]]]",
+                "-ERR no index",
+                JustifiedError,
+            ),
+        ],
+    );
+}

@@ -18,7 +18,7 @@ use crate::connection::{Info, wait_until};
 use crate::resp::{Request, Value, format_message, get_reported_lsn};
 
 /// Fails unless `request` is answered with an LSN within the recovery timeout.
-fn require_reply(client: &mut Client, request: &Request) -> Result<Bytes> {
+pub fn require_reply(client: &mut Client, request: &Request) -> Result<Bytes> {
     let reply = client.execute_with_retries(request);
     ensure!(
         get_reported_lsn(&reply).is_some(),

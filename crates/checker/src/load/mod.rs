@@ -3,6 +3,7 @@
 mod audit;
 mod client;
 mod imports;
+mod indexes;
 mod ledger;
 mod mixed;
 mod random_requests;
@@ -20,6 +21,7 @@ use anyhow::{Context, Result, ensure};
 pub use audit::wait_for_recovery;
 pub use client::{Client, Commit, Target};
 pub use imports::{Import, count_manifest_parts};
+pub use indexes::TEMPORARY_INDEX_PREFIX;
 pub use ledger::generate_text;
 pub use random_requests::choose_item;
 pub use recorder::{RECOVERY_TIMEOUT, Recorder};
@@ -42,6 +44,7 @@ pub struct LoadOptions {
     pub import_bytes: u64,
     /// The pause between manifest imports, or `None` for no such imports.
     pub import_interval: Option<Duration>,
+    pub has_indexes: bool,
 }
 
 impl LoadOptions {
@@ -55,6 +58,7 @@ impl LoadOptions {
             shipment_count: apply_scale(200_000),
             import_bytes: apply_scale(200_000_000),
             import_interval: Some(Duration::from_secs(5)),
+            has_indexes: false,
         }
     }
 }
@@ -97,7 +101,24 @@ fn run_load(
     let shipment_count = options.shipment_count;
     audit::create_tables(recorder, shipment_count)?;
     let create_writer = || recorder.create_client(Target::Primary);
+    if options.has_indexes {
+        indexes::create_indexes(&mut create_writer())?;
+    }
     let (markers, result) = thread::scope(|scope| {
+        if options.has_indexes {
+            for run in [
+                indexes::run_index_changer,
+                indexes::run_unique_writer,
+                indexes::run_unique_writer,
+            ] {
+                let client = create_writer();
+                scope.spawn(move || run(client));
+            }
+            for node in 0..recorder.addresses.len() {
+                let client = recorder.create_client(Target::Node(node));
+                scope.spawn(move || indexes::run_finder(client));
+            }
+        }
         for client in (0..options.connection_count).map(|_| create_writer()) {
             let rate = options.commit_rate as f64 / options.connection_count as f64;
             scope.spawn(move || ledger::run_depot(client, rate, shipment_count));

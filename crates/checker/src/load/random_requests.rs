@@ -24,7 +24,7 @@ pub fn generate_key(random: &mut SmallRng) -> Vec<u8> {
         .collect()
 }
 
-fn add_value(request: &mut Request, random: &mut SmallRng, column: &str) {
+pub fn add_value(request: &mut Request, random: &mut SmallRng, column: &str) {
     match column {
         "count" if random.random_bool(0.05) => {
             request.add_number(choose_item(random, &[i64::MIN, i64::MAX]))
@@ -38,7 +38,7 @@ fn add_value(request: &mut Request, random: &mut SmallRng, column: &str) {
     };
 }
 
-fn add_condition(request: &mut Request, random: &mut SmallRng) {
+pub fn add_condition(request: &mut Request, random: &mut SmallRng) {
     let column = choose_item(random, &["count", "label", "blob"]);
     request.add_bytes(column).add_bytes(choose_item(
         random,
