@@ -19,3 +19,5 @@ table name, so that this is cheap among thousands of tables.
 and `test_tables_are_listed_again_only_for_a_newer_row_with_a_null`.
 
 **Cost.** A read of a newly written row with a null takes a second round trip.
+
+**Replaced.** The check is now part of the read itself, so the second request and these tests are gone. See [changing columns](column-changes.md).

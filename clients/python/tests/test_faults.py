@@ -403,6 +403,19 @@ def test_abandoned_create_does_not_undo_a_drop(proxy, client, shipments, is_crea
     assert deliver_request().startswith(b"-CONFLICT")
 
 
+def test_abandoned_column_commands_do_not_undo_later_ones(proxy, client, shipments):
+    deliver_rename = abandon_schema_change(
+        proxy, b"TABLE.RENAMECOLUMN", lambda sender: sender.rename_column(shipments, "status", "x")
+    )
+    deliver_drop = abandon_schema_change(
+        proxy, b"TABLE.DROPCOLUMN", lambda sender: sender.drop_column(shipments, "status")
+    )
+    client.rename_column(shipments, "status", "old_status")
+    client.add_column(shipments, "status")
+    assert deliver_rename().startswith(b"-CONFLICT")
+    assert deliver_drop().startswith(b"-CONFLICT")
+
+
 def test_abandoned_log_mode_does_not_undo_a_later_one(proxy, client, shipments):
     deliver_request = abandon_schema_change(
         proxy, b"TABLE.SETLOG", lambda sender: sender.set_log_mode(shipments, "ROWS")

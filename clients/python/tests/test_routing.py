@@ -6,7 +6,6 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
-from unittest import mock
 
 import pytest
 import redis
@@ -210,35 +209,11 @@ def test_error_of_every_node_is_reported(nodes, shipments, monkeypatch):
     assert [node.commands for node in nodes] == [[b"READ"]] * 3
 
 
-def test_columns_are_checked_on_another_node_after_a_failure(client, nodes, shipments):
-    for follower in nodes[1:]:
-        follower.error_replies = {b"TABLE.LIST": b"LOADING test"}
+def test_columns_are_checked_within_the_read(client, nodes, shipments):
     with Client(list_addresses(nodes)) as reader:
         reader.observe_lsn(client.session_lsn)
         assert reader.get(shipments, "a") is None
-
-
-def test_columns_are_checked_on_another_node_if_the_first_is_silent(client, nodes, shipments):
-    for follower in nodes[1:]:
-        follower.ignored_pattern = b"TABLE.LIST"
-    with Client(list_addresses(nodes), **NO_TIMEOUT) as reader:
-        reader.observe_lsn(client.session_lsn)
-        assert reader.get(shipments, "a") is None
-
-
-def test_tables_are_listed_again_only_for_a_newer_row_with_a_null(nodes, shipments):
-    with Client(list_addresses(nodes)) as client:
-        schemas = client._session.schemas
-        with mock.patch.object(schemas, "_list_tables", wraps=schemas._list_tables) as list_tables:
-            for row, expected_count in [
-                (Shipment(), 1),
-                (Shipment(1, "", b""), 1),
-                (Shipment(), 2),
-            ]:
-                client.commit(Transaction().put(shipments, "a", row))
-                for _ in range(2):
-                    assert client.get(shipments, "a").value == row
-                assert list_tables.call_count == expected_count
+    assert [command for node in nodes for command in node.commands] == [b"READ"]
 
 
 def test_requests_wait_for_a_majority_of_the_listed_nodes(cluster, nodes, shipments):

@@ -52,6 +52,14 @@ pub enum Change {
         column: String,
         column_type: ColumnType,
     },
+    /// Renames a column. Later changes have the new name.
+    RenameColumn {
+        table: String,
+        column: String,
+        new_name: String,
+    },
+    /// Drops a column with its values.
+    DropColumn { table: String, column: String },
     /// Drops a table with its rows.
     DropTable { table: String },
     /// The rows with a version below `before_lsn` were deleted.
@@ -69,6 +77,8 @@ impl Change {
             | Self::Delete { table, .. }
             | Self::DeleteRange { table, .. }
             | Self::AddColumn { table, .. }
+            | Self::RenameColumn { table, .. }
+            | Self::DropColumn { table, .. }
             | Self::DropTable { table }
             | Self::Expire { table, .. } => table,
         }
@@ -312,6 +322,15 @@ fn decode_change(decoder: &mut Decoder) -> Result<Change> {
             table,
             column: decoder.read_string()?,
             column_type: decode_column_type(decoder)?,
+        },
+        (b"rename_column", 4) => Change::RenameColumn {
+            table,
+            column: decoder.read_string()?,
+            new_name: decoder.read_string()?,
+        },
+        (b"drop_column", 3) => Change::DropColumn {
+            table,
+            column: decoder.read_string()?,
         },
         (b"expire", 3) => Change::Expire {
             table,

@@ -129,6 +129,20 @@ impl Client {
         self.execute_schema_command("TABLE.GUARD", &command).await
     }
 
+    /// Renames a column. From the returned LSN on, requests with the old name fail.
+    pub async fn rename_column(&self, table: &str, column: &str, new_name: &str) -> Result<Lsn> {
+        let mut arguments = Command::default();
+        arguments.add(table).add(column).add(new_name);
+        (self.execute_schema_command("TABLE.RENAMECOLUMN", &arguments)).await
+    }
+
+    /// Drops a column with its values.
+    pub async fn drop_column(&self, table: &str, column: &str) -> Result<Lsn> {
+        let mut arguments = Command::default();
+        arguments.add(table).add(column);
+        (self.execute_schema_command("TABLE.DROPCOLUMN", &arguments)).await
+    }
+
     /// Sets what the log and the change feed hold for the later updates of a table.
     pub async fn set_log_mode(&self, table: &str, mode: LogMode) -> Result<Lsn> {
         let mut command = Command::new("TABLE.SETLOG");

@@ -153,6 +153,14 @@ impl Transaction {
         self.add_operation("CHECKCOLUMNS", table, column_count.to_string())
     }
 
+    /// Conflicts if `table` has a column that was added after `lsn`, such as a
+    /// [`TableSchema::version`](crate::TableSchema::version). Unlike a count, no drop can hide one.
+    pub fn check_columns_since(&mut self, table: &str, lsn: u64) -> &mut Self {
+        self.add_operation("CHECKCOLUMNS", table, "SINCE");
+        self.operations.add_integer(lsn);
+        self
+    }
+
     /// Conflicts unless `condition`, which is a column, a comparison and a value, holds.
     pub fn require(
         &mut self,

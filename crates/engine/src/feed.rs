@@ -11,9 +11,10 @@ use std::ops::ControlFlow::{self, Break, Continue};
 
 use waybill_protocol::limits::MAX_REQUEST_BYTES;
 use waybill_protocol::{Column, Error, ErrorCode, FeedCursor, TableDefinition};
-use waybill_store::{EntryValue, TableId};
+use waybill_store::EntryValue;
 use waybill_wal::{CursorError, Frame, Lsn};
 
+use crate::feed_tables::FeedTables;
 use crate::format::Decoder;
 use crate::format::operand::Operand;
 use crate::format::payload::{CommitHeader, Payload};
@@ -21,7 +22,7 @@ use crate::format::reader::RecordReader;
 use crate::format::record::Record;
 use crate::format::row::is_valid_row;
 use crate::format::schema::SchemaChange;
-use crate::{Catalog, Database, Table, convert_storage_error};
+use crate::{Database, Table, convert_storage_error};
 
 /// A page ends after this much log, also if it is empty. Imports put long runs of frames between
 /// the ones that a page needs.
@@ -29,7 +30,7 @@ const MAX_SCANNED_BYTES: usize = 32 << 20;
 /// Exceeds the largest row with its key and column headers.
 const MAX_RECORD_BYTES: usize = MAX_REQUEST_BYTES;
 
-/// One effect of a transaction. `table` may have been dropped or gained columns since.
+/// One effect of a transaction. `table` has the names of that time, and maybe later columns.
 #[derive(Clone, Copy, Debug)]
 #[expect(missing_docs, reason = "the variants and fields mirror the reply")]
 pub enum Change<'a> {
@@ -65,6 +66,9 @@ pub enum Change<'a> {
     },
     CreateTable(&'a TableDefinition),
     AddColumn(&'a Table, &'a Column),
+    /// The column before the change, and its new name.
+    RenameColumn(&'a Table, &'a Column, &'a str),
+    DropColumn(&'a Table, &'a Column),
     DropTable(&'a Table),
     Expire {
         table: &'a Table,
@@ -106,7 +110,7 @@ impl Database {
         self.check_lsn_is_in_history(lsn)?;
         let mut reader = PageReader {
             database: self,
-            catalog: &catalog,
+            tables: FeedTables::new(&catalog),
             sink,
             start: cursor,
             applied_lsn,
@@ -134,7 +138,7 @@ type Progress = Result<ControlFlow<FeedCursor>, Error>;
 
 struct PageReader<'a> {
     database: &'a Database,
-    catalog: &'a Catalog,
+    tables: FeedTables<'a>,
     sink: &'a mut dyn FeedSink,
     start: FeedCursor,
     applied_lsn: Lsn,
@@ -204,7 +208,7 @@ impl<'a> PageReader<'a> {
         let mut decoder = Decoder(records);
         while progress.is_continue() && !decoder.0.is_empty() {
             let record = Record::decode(&mut decoder).map_err(|_| self.reject_cursor())?;
-            self.add_record(&record, commit_lsn)?;
+            self.add_record(&record, commit_lsn, commit_lsn)?;
         }
         self.sink.end_transaction(progress.is_continue());
         Ok(progress)
@@ -237,7 +241,7 @@ impl<'a> PageReader<'a> {
                 while let Some(record) =
                     records.read_record().map_err(|_| reader.reject_cursor())?
                 {
-                    reader.add_record(&record, frame.lsn)?;
+                    reader.add_record(&record, frame.lsn, commit_lsn)?;
                     if reader.is_full() {
                         return break_at(frame.lsn, chunk.len() - records.get_unread_length());
                     }
@@ -284,18 +288,25 @@ impl<'a> PageReader<'a> {
     }
 
     /// Adds a record that ends in the frame at `frame_lsn`, which is the version of its row.
-    fn add_record(&mut self, record: &Record, frame_lsn: Lsn) -> Result<(), Error> {
+    fn add_record(
+        &mut self,
+        record: &Record,
+        frame_lsn: Lsn,
+        commit_lsn: Lsn,
+    ) -> Result<(), Error> {
+        // A commit that renames or drops a column has no rows, so all records use the earlier names.
+        let (tables, lsn, start) = (&mut self.tables, commit_lsn - 1, self.start);
         let change = match *record {
             Record::Row { table, key, value } => {
-                decode_row_change(self.find_table(table)?, key, frame_lsn, value)
-                    .ok_or_else(|| self.reject_cursor())?
+                decode_row_change(tables.find_table(table, lsn)?, key, frame_lsn, value)
+                    .ok_or_else(|| reject_cursor(start))?
             }
             Record::DeleteRange {
                 table,
                 from,
                 before,
             } => Change::DeleteRange {
-                table: self.find_table(table)?,
+                table: tables.find_table(table, lsn)?,
                 from,
                 before,
             },
@@ -307,35 +318,39 @@ impl<'a> PageReader<'a> {
                 SchemaChange::CreateTable(_, definition, _) => Change::CreateTable(definition),
                 SchemaChange::SetLogMode(..) | SchemaChange::RaiseVersion(_) => return Ok(()),
                 SchemaChange::AddColumn(id, column) => {
-                    Change::AddColumn(self.find_table(*id)?, column)
+                    Change::AddColumn(tables.find_table(*id, lsn)?, column)
                 }
                 &SchemaChange::ExpireRows(id, before_lsn) => Change::Expire {
-                    table: self.find_table(id)?,
+                    table: tables.find_table(id, lsn)?,
                     before_lsn,
                 },
-                SchemaChange::DropTable(id) => Change::DropTable(self.find_table(*id)?),
+                SchemaChange::RenameColumn(id, column_id, new_name) => {
+                    let table = tables.find_table(*id, lsn)?;
+                    let column = table
+                        .get_column(*column_id)
+                        .ok_or_else(|| reject_cursor(start))?;
+                    Change::RenameColumn(table, column, new_name)
+                }
+                SchemaChange::DropColumn(id, column_id) => {
+                    let table = tables.find_table(*id, lsn)?;
+                    let column = table
+                        .get_column(*column_id)
+                        .ok_or_else(|| reject_cursor(start))?;
+                    Change::DropColumn(table, column)
+                }
+                SchemaChange::DropTable(id) => Change::DropTable(tables.find_table(*id, lsn)?),
             },
         };
         self.sink.add_change(change);
         Ok(())
     }
 
-    fn find_table(&self, id: TableId) -> Result<&'a Table, Error> {
-        let table = self.catalog.get_current_or_dropped_table(id);
-        table.ok_or_else(|| {
-            let message = format_args!("the definition of the dropped table {id} is not retained");
-            Error::new(ErrorCode::Truncated, message)
-        })
-    }
-
     fn is_full(&self) -> bool {
         self.scanned_bytes >= MAX_SCANNED_BYTES || self.sink.is_full()
     }
 
-    /// Replay has decoded every applied frame, so only the cursor can make decoding fail.
     fn reject_cursor(&self) -> Error {
-        let cursor = self.start;
-        Error::invalid(format_args!("cursor {cursor} does not point at a change"))
+        reject_cursor(self.start)
     }
 
     fn convert_error(&self, error: CursorError, after_lsn: Lsn) -> Error {
@@ -357,6 +372,11 @@ impl<'a> PageReader<'a> {
             }
         }
     }
+}
+
+/// Replay has decoded every applied frame, so only the cursor can make decoding fail.
+fn reject_cursor(cursor: FeedCursor) -> Error {
+    Error::invalid(format_args!("cursor {cursor} does not point at a change"))
 }
 
 /// Returns `None` if `value` is malformed.

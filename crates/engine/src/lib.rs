@@ -22,6 +22,7 @@ mod disk_space;
 mod exhausted_disk;
 mod feed;
 mod feed_cache;
+mod feed_tables;
 mod format;
 mod index;
 mod leadership;

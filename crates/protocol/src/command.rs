@@ -3,7 +3,7 @@
 use std::fmt;
 
 use crate::limits::MAX_COMMIT_ID_BYTES;
-use crate::schema_command::classify_schema_command;
+use crate::schema_command::find_schema_syntax;
 use crate::{
     Arguments, Error, ErrorCode, FeedRequest, ProtocolVersion, Quoted, ReadOptions, SchemaCommand,
 };
@@ -307,9 +307,9 @@ impl<'a> Arguments<'a> {
             b"CLUSTER.SYNC" => CommandKind::SetSyncFollowers,
             b"REPLICATE" => CommandKind::Replicate,
             b"CLIENT" => self.take_client_subcommand()?,
-            name if let Some(kind) = classify_schema_command(name) => {
+            _ if let Some(syntax) = find_schema_syntax(name.original) => {
                 *self = request;
-                kind
+                syntax.kind
             }
             b"WATCH" => {
                 return Err(Error::invalid(

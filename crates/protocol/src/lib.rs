@@ -27,7 +27,9 @@ pub use expiry::ExpiryBound;
 pub use feed::{FeedCursor, FeedRequest};
 pub use find::Find;
 pub use index::IndexDefinition;
-pub use operation::{Assignments, Comparison, Condition, ExpectedVersion, Operation, RowAction};
+pub use operation::{
+    Assignments, Comparison, Condition, ExpectedColumns, ExpectedVersion, Operation, RowAction,
+};
 pub use query::{KeyRange, Query, ReadOptions};
 pub use reply::{ProtocolVersion, ReplyWriter, UnsizedArray};
 pub use request::{FramingError, Parsed, RequestParser, encode_command, encode_request};

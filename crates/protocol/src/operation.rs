@@ -13,7 +13,7 @@ use crate::{Arguments, Error, Quoted};
 pub struct Operation<'a> {
     /// The table name.
     pub table: &'a [u8],
-    /// The row's key, or the start of a deleted range. Empty for [`RowAction::CheckColumnCount`].
+    /// The row's key, or the start of a deleted range. Empty for [`RowAction::CheckColumns`].
     pub key: &'a [u8],
     /// The effect on that key.
     pub action: RowAction<'a>,
@@ -40,8 +40,8 @@ pub enum RowAction<'a> {
     DeleteRange(&'a [u8]),
     /// Conflicts unless the row's version matches.
     Check(ExpectedVersion),
-    /// Conflicts unless the table has this many columns.
-    CheckColumnCount(u32),
+    /// Conflicts unless the table has the expected columns.
+    CheckColumns(ExpectedColumns),
     /// Conflicts unless the condition holds.
     Require(Condition<'a>),
     /// Skips this many operations unless the condition holds.
@@ -64,6 +64,15 @@ pub enum ExpectedVersion {
     Present,
     /// The row has this version; 0 means that it is absent.
     Exactly(u64),
+}
+
+/// The argument of `CHECKCOLUMNS`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExpectedColumns {
+    /// The table has this many.
+    Count(u32),
+    /// `SINCE`: none of them was added after this LSN.
+    AddedThrough(u64),
 }
 
 /// A comparison of a column with a value.
@@ -162,7 +171,7 @@ impl<'a> Arguments<'a> {
             b"REQUIRE" => ActionKind::Require,
             b"IF" => ActionKind::If,
             b"CHECKCOLUMNS" => {
-                let operation = self.take_column_count_check();
+                let operation = self.take_columns_check();
                 return operation.map_err(|error| error.at_operation(index));
             }
             b"IMPORT" => {
@@ -234,11 +243,14 @@ impl<'a> Arguments<'a> {
         })
     }
 
-    fn take_column_count_check(&mut self) -> Result<Operation<'a>, Error> {
+    fn take_columns_check(&mut self) -> Result<Operation<'a>, Error> {
         Ok(Operation {
             table: self.take_bytes("table")?,
             key: &[],
-            action: RowAction::CheckColumnCount(self.take_number("column_count")?),
+            action: RowAction::CheckColumns(match self.take_if_keyword("SINCE") {
+                true => ExpectedColumns::AddedThrough(self.take_number("SINCE")?),
+                false => ExpectedColumns::Count(self.take_number("column_count")?),
+            }),
         })
     }
 

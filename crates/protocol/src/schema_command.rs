@@ -32,6 +32,8 @@ pub struct SchemaCommand {
 pub enum SchemaAction {
     CreateTable(TableDefinition),
     AddColumn(Column),
+    RenameColumn { column: Vec<u8>, new_name: String },
+    DropColumn(Vec<u8>),
     SetLogMode(LogMode),
     DropTable,
     ExpireRows(ExpiryBound),
@@ -46,55 +48,65 @@ impl SchemaAction {
     }
 }
 
-/// `name` is in upper case.
-pub(crate) fn classify_schema_command(name: &[u8]) -> Option<CommandKind> {
-    match name {
-        b"TABLE.CREATE" | b"TABLE.ADDCOLUMN" | b"TABLE.SETLOG" | b"TABLE.GUARD"
-        | b"TABLE.EXPIRE" => Some(CommandKind::ChangeSchema),
-        b"INDEX.CREATE" => Some(CommandKind::ChangeSchema),
-        b"TABLE.DROP" | b"INDEX.DROP" => Some(CommandKind::DropSchemaObject),
-        _ => None,
-    }
+/// The start of a schema command.
+#[derive(Clone, Copy)]
+pub(crate) struct SchemaSyntax {
+    name: &'static str,
+    pub kind: CommandKind,
+    /// The least number of arguments after the id and its options, or `None` without an id.
+    required_count: Option<usize>,
 }
 
-/// Returns the least number of arguments after the id and its options, or `None` if the command
-/// `name` has no id.
-fn count_required_arguments(name: &[u8]) -> Option<usize> {
-    match name {
-        b"TABLE.DROP" => Some(1),
-        b"TABLE.GUARD" => Some(2),
-        b"TABLE.EXPIRE" => Some(3),
-        b"INDEX.CREATE" => Some(4),
-        b"INDEX.DROP" => Some(2),
-        _ => None,
-    }
+/// Returns the schema command called `name`, in any case.
+pub(crate) fn find_schema_syntax(name: &[u8]) -> Option<SchemaSyntax> {
+    use CommandKind::{ChangeSchema, DropSchemaObject};
+    let commands = [
+        ("TABLE.CREATE", ChangeSchema, None),
+        ("TABLE.ADDCOLUMN", ChangeSchema, None),
+        ("TABLE.SETLOG", ChangeSchema, None),
+        ("TABLE.GUARD", ChangeSchema, Some(2)),
+        ("TABLE.RENAMECOLUMN", ChangeSchema, Some(3)),
+        ("TABLE.DROPCOLUMN", DropSchemaObject, Some(2)),
+        ("TABLE.DROP", DropSchemaObject, Some(1)),
+        ("TABLE.EXPIRE", ChangeSchema, Some(3)),
+        ("INDEX.CREATE", ChangeSchema, Some(4)),
+        ("INDEX.DROP", DropSchemaObject, Some(2)),
+    ];
+    let (name, kind, required_count) =
+        (commands.into_iter()).find(|command| command.0.as_bytes().eq_ignore_ascii_case(name))?;
+    Some(SchemaSyntax {
+        name,
+        kind,
+        required_count,
+    })
 }
 
 impl Arguments<'_> {
-    /// Takes a command that [`classify_schema_command`] knows, from its name on.
+    /// Takes a command that [`find_schema_syntax`] knows, from its name on.
     pub(crate) fn take_schema_command(&mut self) -> Result<SchemaCommand, Error> {
-        let mut name = self.take_keyword("command")?;
+        let syntax = self.next().and_then(find_schema_syntax);
+        let SchemaSyntax {
+            mut name,
+            required_count,
+            ..
+        } = syntax.expect("the name has given the kind");
         let (mut id, mut after_lsn, mut max_version) = (None, u64::MAX, u64::MAX);
-        if let Some(required_count) = count_required_arguments(name.as_bytes()) {
+        if let Some(required_count) = required_count {
             id = self.take_commit_id()?.map(Vec::from);
             after_lsn = self.take_lsn_option("AFTER", required_count)?;
             max_version = self.take_lsn_option("VERSION", required_count)?;
             if self.is_empty() {
                 return Err(Error::invalid(format_args!(
-                    "missing argument: table; {} takes an id, or -, before it",
-                    name.as_bytes().escape_ascii()
+                    "missing argument: table; {name} takes an id, or -, before it"
                 )));
             }
         }
-        if name.as_bytes() == b"TABLE.GUARD" {
-            name = self.take_keyword("command")?;
-            if !matches!(
-                name.as_bytes(),
-                b"TABLE.CREATE" | b"TABLE.ADDCOLUMN" | b"TABLE.SETLOG"
-            ) {
-                let message = "TABLE.GUARD takes TABLE.CREATE, TABLE.ADDCOLUMN or TABLE.SETLOG";
-                return Err(Error::invalid(message));
-            }
+        if name == "TABLE.GUARD" {
+            let guarded = self.next().and_then(find_schema_syntax);
+            let message = "TABLE.GUARD takes TABLE.CREATE, TABLE.ADDCOLUMN or TABLE.SETLOG";
+            name = (guarded.filter(|syntax| syntax.required_count.is_none()))
+                .ok_or_else(|| Error::invalid(message))?
+                .name;
         }
         let arguments_hash = self.get_fingerprint();
         let table = self.clone().take_bytes("table")?;
@@ -129,6 +141,21 @@ impl Arguments<'_> {
         self.take_bytes("table")?;
         Ok(match name {
             b"TABLE.ADDCOLUMN" => SchemaAction::AddColumn(self.take_column()?),
+            b"TABLE.RENAMECOLUMN" => SchemaAction::RenameColumn {
+                column: self.take_bytes("column")?.into(),
+                new_name: match self.is_empty() {
+                    true => {
+                        return Err(Error::invalid(
+                            "missing argument: TABLE.RENAMECOLUMN takes an id, or -, a table, a column and its new name",
+                        ));
+                    }
+                    false => self.take_name("column")?,
+                },
+            },
+            b"TABLE.DROPCOLUMN" => SchemaAction::DropColumn(
+                self.take_bytes("column; TABLE.DROPCOLUMN takes an id, or -, before the table")?
+                    .into(),
+            ),
             b"TABLE.SETLOG" => SchemaAction::SetLogMode(self.take_log_mode()?),
             b"TABLE.DROP" => SchemaAction::DropTable,
             b"TABLE.EXPIRE" => SchemaAction::ExpireRows(self.take_expiry_bound()?),

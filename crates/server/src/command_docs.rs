@@ -13,6 +13,14 @@ const COMMANDS: &[(&str, &str)] = &[
         "table column type: adds a nullable column",
     ),
     (
+        "table.renamecolumn",
+        "id [AFTER lsn] [VERSION lsn] table column new_name: renames a column",
+    ),
+    (
+        "table.dropcolumn",
+        "id [AFTER lsn] [VERSION lsn] table column: drops a column with its values",
+    ),
+    (
         "table.setlog",
         "table ROWS|CHANGES: sets what the log and the feed hold for an update",
     ),

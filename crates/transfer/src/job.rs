@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use waybill_client::TableDefinition;
+use waybill_client::{Lsn, TableDefinition};
 
 /// The kernel follows no more symbolic links.
 pub const MAX_LINK_COUNT: usize = 40;
@@ -28,6 +28,8 @@ pub struct Job {
     pub table: TableDefinition,
     /// Only an import knows them.
     pub required_columns: Vec<String>,
+    /// The LSN since which `table` has had its columns. Only an import knows it.
+    pub columns_version: Lsn,
     pub file: PathBuf,
     /// What the manifest of the file says. Only an import knows it.
     pub exported_row_count: Option<u64>,
@@ -47,6 +49,7 @@ impl Job {
             key_separator: separator.to_owned(),
             table,
             required_columns: Vec::new(),
+            columns_version: 0,
             file: file.to_owned(),
             exported_row_count: None,
         }

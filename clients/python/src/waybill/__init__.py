@@ -20,12 +20,14 @@ from waybill.feed import (
     CreateTable,
     Delete,
     DeleteRange,
+    DropColumn,
     DropTable,
     Expire,
     FeedTransaction,
     Merge,
     Put,
     PutIfAbsent,
+    RenameColumn,
 )
 from waybill.find import Count, CountPage, Find, Page
 from waybill.imports import Import
@@ -50,6 +52,7 @@ __all__ = [
     "Delete",
     "DeleteRange",
     "DisconnectedError",
+    "DropColumn",
     "DropTable",
     "Expire",
     "FeedTransaction",
@@ -67,6 +70,7 @@ __all__ = [
     "PutIfAbsent",
     "Query",
     "ReadReply",
+    "RenameColumn",
     "Row",
     "Scale",
     "Scan",

@@ -15,7 +15,7 @@ from waybill.find import Count, Find, iter_pages
 from waybill.imports import Import
 from waybill.indexes import Index, list_indexes, wait_for_index
 from waybill.monitor import Monitor, Options
-from waybill.query import Get, Query, ReadReply, Scan, encode_queries
+from waybill.query import Get, Query, ReadReply, Scan
 from waybill.router import Router
 from waybill.schema import SchemaCache
 from waybill.session import Session
@@ -77,7 +77,7 @@ class Client:
             cluster_name,
         )
         router = Router(Monitor(addresses, options))
-        self._session = Session(router, Committer(router), SchemaCache(router))
+        self._session = Session(router, Committer(router), SchemaCache())
 
     def __enter__(self) -> Client:
         return self
@@ -115,6 +115,16 @@ class Client:
         command = [b"TABLE.ADDCOLUMN", *table.encode_column_definition(column)]
         return self._session.execute_schema_command(b"TABLE.GUARD", command)
 
+    def rename_column(self, table: Table[Any], column: str, new_name: str) -> int:
+        """Renames a column. From the returned LSN on, requests with the old name fail."""
+        arguments = [table.encoded_name, column.encode(), new_name.encode()]
+        return self._session.execute_schema_command(b"TABLE.RENAMECOLUMN", arguments)
+
+    def drop_column(self, table: Table[Any], column: str) -> int:
+        """Drops a column with its values."""
+        arguments = [table.encoded_name, column.encode()]
+        return self._session.execute_schema_command(b"TABLE.DROPCOLUMN", arguments)
+
     def set_log_mode(self, table: Table[Any], mode: Literal["ROWS", "CHANGES"]) -> int:
         """Sets whether the feed has whole rows for the later updates of `table`."""
         command = [b"TABLE.SETLOG", table.encoded_name, mode.encode()]
@@ -122,9 +132,7 @@ class Client:
 
     def drop_table(self, table: Table[Any]) -> int:
         """Drops `table` with its rows, and aborts the imports into it."""
-        lsn = self._session.execute_schema_command(b"TABLE.DROP", [table.encoded_name])
-        self._session.schemas.clear()
-        return lsn
+        return self._session.execute_schema_command(b"TABLE.DROP", [table.encoded_name])
 
     def create_index(
         self, table: Table[Any], name: str, *columns: str, unique: bool = False
@@ -224,8 +232,10 @@ class Client:
         """
         if not queries:
             return ReadReply(queries, (self._session.lsn, []))
-        reply, node = self._session.execute_read(b"READ", encode_queries(queries))
-        self._session.schemas.check_queries(queries, node, reply)
+        session = self._session
+        reply = session.schemas.execute_read(
+            queries, lambda arguments: session.execute_read(b"READ", arguments)[0]
+        )
         return ReadReply(queries, reply)
 
     def get(self, table: Table[T], key: Key) -> Row[T] | None:

@@ -113,6 +113,23 @@ class AddColumn:
 
 
 @dataclass(slots=True)
+class RenameColumn:
+    """Renames a column. Later changes have the new name."""
+
+    table: str
+    column: str
+    new_name: str
+
+
+@dataclass(slots=True)
+class DropColumn:
+    """Drops a column with its values."""
+
+    table: str
+    column: str
+
+
+@dataclass(slots=True)
 class DropTable:
     """Drops a table with its rows."""
 
@@ -120,7 +137,8 @@ class DropTable:
 
 
 RowChange = Put | PutIfAbsent | Merge | Delete
-Change = RowChange | DeleteRange | Expire | CreateTable | AddColumn | DropTable
+SchemaChange = CreateTable | AddColumn | RenameColumn | DropColumn | DropTable
+Change = RowChange | DeleteRange | Expire | SchemaChange
 """One effect of a transaction. Applying the changes in order reproduces the database."""
 
 
@@ -155,6 +173,10 @@ def _decode_change(kind: bytes, encoded_table: bytes, *fields: Any) -> Change:
             return CreateTable(table, columns, fields[1])
         case b"add_column":
             return AddColumn(table, fields[0].decode(), fields[1].decode())
+        case b"rename_column":
+            return RenameColumn(table, fields[0].decode(), fields[1].decode())
+        case b"drop_column":
+            return DropColumn(table, fields[0].decode())
         case b"expire":
             return Expire(table, fields[0])
         case b"drop_table":

@@ -11,7 +11,7 @@ from waybill.columns import encode_integer
 from waybill.connection import encode_command
 from waybill.errors import ServerError, WaybillError
 from waybill.find import Count, Find, iter_pages
-from waybill.query import Query, ReadReply, Scan, encode_queries
+from waybill.query import Query, ReadReply, Scan
 from waybill.router import ReadPolicy
 from waybill.session import Session
 from waybill.table import Row, T
@@ -79,7 +79,8 @@ class Snapshot:
             self._router.finish_exchange(self._router.start_on_node(self._node, request))
 
     def _execute_read(self, *queries: Query[Any], is_reducible: bool = False) -> Any:
-        request = encode_command((b"READ", b"SNAPSHOT", self._id, *encode_queries(queries)))
-        reply = self._router.execute_on_node(self._node, request, is_reducible)
-        self._schemas.check_queries(queries, self._node, reply)
-        return reply
+        def send_read(arguments: list[bytes]) -> Any:
+            request = encode_command((b"READ", b"SNAPSHOT", self._id, *arguments))
+            return self._router.execute_on_node(self._node, request, is_reducible)
+
+        return self._schemas.execute_read(queries, send_read)

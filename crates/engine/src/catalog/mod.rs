@@ -3,6 +3,7 @@
 //! Rows and log records name tables and columns by id, so a schema change rewrites no row. A version
 //! is the LSN of a schema command.
 
+mod history;
 mod indexes;
 mod plan;
 mod postcard_layout;
@@ -133,6 +134,12 @@ impl Catalog {
             SchemaChange::CreateIndex(id, index) => self.create_index(*id, index, lsn)?,
             SchemaChange::DropIndex(id, index_id) => self.drop_index(*id, *index_id, lsn)?,
             SchemaChange::SetIndexStatus(id, status) => return self.set_index_status(*id, status),
+            SchemaChange::RenameColumn(id, column_id, new_name) => {
+                (self.change_table(*id, lsn)?).rename_column(*column_id, new_name, lsn)?;
+            }
+            SchemaChange::DropColumn(id, column_id) => {
+                self.change_table(*id, lsn)?.drop_column(*column_id, lsn)?;
+            }
             SchemaChange::DropTable(id) => self.drop_table(*id, lsn)?,
             SchemaChange::RaiseVersion(name) => match self.ids_by_name.get(&name[..]) {
                 Some(&id) => _ = self.change_table(id, lsn)?,

@@ -37,8 +37,18 @@ impl Catalog {
             }
             SchemaAction::AddColumn(column) => match find_column_definition(table, column)? {
                 Some(lsn) => return Ok(SchemaPlan::Repeated(lsn)),
-                None => (self.plan_add_column(table, column)?, table.created_lsn),
+                None => (
+                    self.plan_add_column(table, column)?,
+                    table.get_removal_lsn(),
+                ),
             },
+            SchemaAction::RenameColumn { column, new_name } => (
+                plan_rename_column(table, column, new_name)?,
+                table.schema_version,
+            ),
+            SchemaAction::DropColumn(column) => {
+                (plan_drop_column(table, column)?, table.schema_version)
+            }
             &SchemaAction::SetLogMode(mode) => (
                 SchemaChange::SetLogMode(table.id, mode),
                 if mode == table.log_mode {
@@ -86,7 +96,8 @@ impl Catalog {
     fn plan_add_column(&self, table: &Table, column: &Column) -> Result<SchemaChange, Error> {
         if table.columns.len() == MAX_COLUMN_COUNT {
             return Err(Error::invalid(format_args!(
-                "a table has at most {MAX_COLUMN_COUNT} columns"
+                "a table has at most {MAX_COLUMN_COUNT} columns, including its {} dropped ones",
+                table.get_dropped_ids().len()
             )));
         }
         self.check_total_column_count(1)?;
@@ -104,6 +115,25 @@ impl Catalog {
     }
 }
 
+fn plan_rename_column(table: &Table, column: &[u8], new_name: &str) -> Result<SchemaChange, Error> {
+    let (id, _) = table.find_column(column, 0)?;
+    if table.look_up_column(new_name.as_bytes()).is_some() {
+        return Err(Error::invalid(format_args!("column {new_name} exists")));
+    }
+    Ok(SchemaChange::RenameColumn(table.id, id, new_name.into()))
+}
+
+fn plan_drop_column(table: &Table, column: &[u8]) -> Result<SchemaChange, Error> {
+    let (id, column) = table.find_column(column, 0)?;
+    if let Some(index) = (table.indexes.iter()).find(|index| index.column_ids.contains(&id)) {
+        return Err(Error::invalid(format_args!(
+            "column {} is in index {}; drop that first",
+            column.name, index.name
+        )));
+    }
+    Ok(SchemaChange::DropColumn(table.id, id))
+}
+
 /// `version` is the LSN of the last command that `command` could undo.
 fn check_version(command: &SchemaCommand, version: Lsn) -> Result<(), Error> {
     if version > command.max_version {
@@ -117,19 +147,19 @@ fn check_version(command: &SchemaCommand, version: Lsn) -> Result<(), Error> {
     Ok(())
 }
 
-/// Returns the LSN since which `table` has had `definition`. Columns may have been added since, so
+/// Returns an LSN since which `table` has had `definition`. Columns may have been added since, so
 /// that an application can run its whole list of migrations at every start.
 fn find_definition(table: &Table, definition: &TableDefinition) -> Result<Lsn, Error> {
-    let (listed, later) =
-        (table.columns).split_at(definition.columns.len().min(table.columns.len()));
-    let lsn = listed
-        .last()
-        .map_or(table.created_lsn, |last| last.added_lsn);
+    let columns = Vec::from_iter(table.iter_columns().map(|(id, _)| &table.columns[id]));
+    let (listed, later) = columns.split_at(definition.columns.len().min(columns.len()));
     if table.key_prefix_length == definition.key_prefix_length
         && (listed.iter().map(|entry| &entry.column)).eq(&definition.columns)
-        && later.first().is_none_or(|next| next.added_lsn > lsn)
+        && later
+            .first()
+            .is_none_or(|next| next.added_lsn > table.created_lsn)
     {
-        return Ok(lsn);
+        let added_lsn = listed.last().map_or(0, |last| last.added_lsn);
+        return Ok(added_lsn.max(table.get_removal_lsn()));
     }
     Err(Error::invalid(format_args!(
         "table {} exists with a different definition",
@@ -137,12 +167,12 @@ fn find_definition(table: &Table, definition: &TableDefinition) -> Result<Lsn, E
     )))
 }
 
-/// Returns the LSN since which `table` has had `column`, or `None` if no column has its name.
+/// Returns an LSN since which `table` has had `column`, or `None` if no column has its name.
 fn find_column_definition(table: &Table, column: &Column) -> Result<Option<Lsn>, Error> {
     match table.find_column(column.name.as_bytes(), 0) {
-        Ok((id, existing)) if existing.column_type == column.column_type => {
-            Ok(Some(table.columns[id].added_lsn))
-        }
+        Ok((id, existing)) if existing.column_type == column.column_type => Ok(Some(
+            table.columns[id].added_lsn.max(table.get_removal_lsn()),
+        )),
         Ok((_, existing)) => Err(Error::invalid(format_args!(
             "column {} exists with type {}",
             existing.name, existing.column_type

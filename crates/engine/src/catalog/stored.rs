@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use prost::Message;
 
+use super::history::{Rename, RenameHistory};
 use super::table::TableColumn;
 use super::{Catalog, Table};
 use crate::format::FormatError;
@@ -53,6 +54,10 @@ struct StoredTable {
     log_mode_lsn: u64,
     #[prost(message, repeated, tag = "16")]
     indexes: Vec<StoredIndex>,
+    #[prost(message, repeated, tag = "9")]
+    renames: Vec<StoredRename>,
+    #[prost(uint64, tag = "10")]
+    renames_start_lsn: u64,
 }
 
 /// Its id is its index in [`StoredTable::columns`].
@@ -62,6 +67,18 @@ struct StoredTableColumn {
     column: StoredColumn,
     #[prost(uint64, tag = "2")]
     added_lsn: u64,
+    #[prost(uint64, optional, tag = "3")]
+    dropped_lsn: Option<u64>,
+}
+
+#[derive(Clone, Message)]
+struct StoredRename {
+    #[prost(uint64, tag = "1")]
+    lsn: u64,
+    #[prost(uint32, tag = "2")]
+    column_id: u32,
+    #[prost(string, tag = "3")]
+    old_name: String,
 }
 
 impl From<&Arc<Table>> for StoredTable {
@@ -69,6 +86,12 @@ impl From<&Arc<Table>> for StoredTable {
         let columns = table.columns.iter().map(|entry| StoredTableColumn {
             column: (&entry.column).into(),
             added_lsn: entry.added_lsn,
+            dropped_lsn: entry.dropped_lsn,
+        });
+        let renames = table.history.renames.iter().map(|rename| StoredRename {
+            lsn: rename.lsn,
+            column_id: rename.column_id as u32,
+            old_name: rename.old_name.clone(),
         });
         Self {
             id: table.id,
@@ -80,6 +103,8 @@ impl From<&Arc<Table>> for StoredTable {
             created_lsn: table.created_lsn,
             log_mode_lsn: table.log_mode_lsn,
             indexes: table.indexes.iter().map(Into::into).collect(),
+            renames: renames.collect(),
+            renames_start_lsn: table.history.start_lsn,
         }
     }
 }
@@ -88,10 +113,19 @@ impl TryFrom<StoredTable> for Table {
     type Error = FormatError;
 
     fn try_from(stored: StoredTable) -> Result<Self, FormatError> {
+        if (stored.renames.iter()).any(|rename| rename.column_id as usize >= stored.columns.len()) {
+            return Err(FormatError::invalid("a rename names no column"));
+        }
+        let renames = stored.renames.into_iter().map(|rename| Rename {
+            lsn: rename.lsn,
+            column_id: rename.column_id as usize,
+            old_name: rename.old_name,
+        });
         let columns = stored.columns.into_iter().map(|entry| {
             Ok::<_, FormatError>(TableColumn {
                 column: entry.column.try_into()?,
                 added_lsn: entry.added_lsn,
+                dropped_lsn: entry.dropped_lsn,
             })
         });
         Ok(Self {
@@ -105,6 +139,10 @@ impl TryFrom<StoredTable> for Table {
             indexes: (stored.indexes.into_iter().map(TryInto::try_into))
                 .collect::<Result<_, _>>()?,
             columns: columns.collect::<Result<_, _>>()?,
+            history: RenameHistory {
+                renames: renames.collect(),
+                start_lsn: stored.renames_start_lsn,
+            },
             cache: Default::default(),
         })
     }
@@ -232,6 +270,8 @@ mod tests {
             SchemaChange::DropIndex(1, 7),
             SchemaChange::DropTable(3),
             SchemaChange::RaiseVersion(b"absent".into()),
+            SchemaChange::RenameColumn(1, 1, "c".into()),
+            SchemaChange::DropColumn(2, 0),
         ];
         let mut catalog = Catalog::default();
         for (lsn, change) in (1..).zip(changes) {
@@ -257,6 +297,7 @@ mod tests {
             |catalog| catalog.tables[0].indexes[0].column_ids.push(2),
             |catalog| catalog.last_table_id = 2,
             |catalog| catalog.tables[0].id = 0,
+            |catalog| catalog.tables[0].renames[0].column_id = 2,
             |catalog| catalog.tables[0].id = 2,
             |catalog| catalog.tables[0].name = "u".into(),
             |catalog| catalog.tables[0].key_prefix_length = Some(1 << 16),

@@ -3,10 +3,11 @@
 use std::collections::HashMap;
 use std::sync::OnceLock;
 
-use waybill_protocol::{Column, Error, LogMode, Quoted, TableDefinition, Value};
+use waybill_protocol::{Column, Error, LogMode, TableDefinition, Value};
 use waybill_store::TableId;
 use waybill_wal::Lsn;
 
+use super::history::RenameHistory;
 use crate::format::row::decode_row;
 use crate::index::Index;
 
@@ -21,6 +22,8 @@ pub type ColumnId = usize;
 pub(super) struct TableColumn {
     pub column: Column,
     pub added_lsn: Lsn,
+    /// Stored rows can still have values of a dropped column.
+    pub dropped_lsn: Option<Lsn>,
 }
 
 /// A table of the catalog.
@@ -43,6 +46,7 @@ pub struct Table {
     pub(super) log_mode_lsn: Lsn,
     /// By id.
     pub(super) columns: Vec<TableColumn>,
+    pub(super) history: RenameHistory,
     pub(super) cache: ColumnCache,
 }
 
@@ -52,7 +56,9 @@ pub(super) struct ColumnCache {
     /// Only a wide table uses it.
     ids_by_name: OnceLock<HashMap<Box<[u8]>, ColumnId>>,
     required_ids: OnceLock<Box<[ColumnId]>>,
+    dropped_ids: OnceLock<Box<[ColumnId]>>,
     version: OnceLock<Lsn>,
+    pub removal_lsn: OnceLock<Lsn>,
 }
 
 impl Table {
@@ -73,6 +79,7 @@ impl Table {
             created_lsn: lsn,
             log_mode_lsn: lsn,
             columns: Vec::new(),
+            history: RenameHistory::default(),
             cache: ColumnCache::default(),
         };
         for column in &definition.columns {
@@ -85,6 +92,7 @@ impl Table {
         self.columns.push(TableColumn {
             column: column.clone(),
             added_lsn: lsn,
+            dropped_lsn: None,
         });
         self.cache = ColumnCache::default();
     }
@@ -101,11 +109,11 @@ impl Table {
             Some(column) if column.name.as_bytes() == name => Ok((start_id, column)),
             _ => (self.look_up_column(name))
                 .map(|id| (id, &self.columns[id].column))
-                .ok_or_else(|| Error::invalid(format_args!("no such column {}", Quoted(name)))),
+                .ok_or_else(|| self.reject_column(name)),
         }
     }
 
-    fn look_up_column(&self, name: &[u8]) -> Option<ColumnId> {
+    pub(super) fn look_up_column(&self, name: &[u8]) -> Option<ColumnId> {
         let mut names = (self.iter_columns()).map(|(id, column)| (column.name.as_bytes(), id));
         if self.columns.len() <= LINEAR_SEARCH_COLUMN_COUNT {
             return names.find_map(|(other, id)| (other == name).then_some(id));
@@ -115,10 +123,11 @@ impl Table {
         column_ids.get(name).copied()
     }
 
-    /// Returns the column with `id`, if the table has it.
+    /// Returns the column with `id`, unless it was dropped.
     #[inline]
     pub fn get_column(&self, id: ColumnId) -> Option<&Column> {
-        self.columns.get(id).map(|entry| &entry.column)
+        let entry = self.columns.get(id)?;
+        entry.dropped_lsn.is_none().then_some(&entry.column)
     }
 
     /// Returns the columns in definition order.
@@ -135,11 +144,24 @@ impl Table {
         })
     }
 
+    /// Returns the ids of the dropped columns, in ascending order.
+    #[inline]
+    pub(crate) fn get_dropped_ids(&self) -> &[ColumnId] {
+        let is_dropped = |&id: &ColumnId| self.get_column(id).is_none();
+        (self.cache.dropped_ids)
+            .get_or_init(|| (0..self.columns.len()).filter(is_dropped).collect())
+    }
+
+    pub(crate) fn find_column_added_after(&self, lsn: Lsn) -> Option<&Column> {
+        let mut columns = self.iter_columns();
+        columns.find_map(|(id, column)| (self.columns[id].added_lsn > lsn).then_some(column))
+    }
+
     /// Returns the LSN of the last change of the columns, or else that of the table's creation.
     pub fn get_columns_version(&self) -> Lsn {
         *self.cache.version.get_or_init(|| {
             let lsns = self.columns.iter().map(|entry| entry.added_lsn);
-            lsns.fold(self.created_lsn, Lsn::max)
+            lsns.fold(self.get_removal_lsn(), Lsn::max)
         })
     }
 

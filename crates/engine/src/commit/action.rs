@@ -1,6 +1,8 @@
 //! Resolves the columns of one operation, and encodes its values.
 
-use waybill_protocol::{ColumnType, Comparison, Condition, Error, ExpectedVersion, RowAction};
+use waybill_protocol::{
+    ColumnType, Comparison, Condition, Error, ExpectedColumns, ExpectedVersion, RowAction,
+};
 
 use super::Span;
 use super::batch::RowDemand;
@@ -26,7 +28,7 @@ pub(super) enum BoundAction {
         before: Span,
     },
     Check(ExpectedVersion),
-    CheckColumnCount(u32),
+    CheckColumns(ExpectedColumns),
     Require {
         operand: Span,
         comparison: Comparison,
@@ -57,7 +59,7 @@ impl BoundAction {
         match self {
             // The old row names the entries to delete.
             Self::Put(_) | Self::Delete if !table.indexes.is_empty() => RowDemand::Value,
-            Self::Put(_) | Self::Delete | Self::DeleteRange { .. } | Self::CheckColumnCount(_) => {
+            Self::Put(_) | Self::Delete | Self::DeleteRange { .. } | Self::CheckColumns(_) => {
                 RowDemand::Nothing
             }
             Self::Insert(_) | Self::PutIfAbsent(_) | Self::Check(_) => RowDemand::Version,
@@ -120,7 +122,7 @@ pub(super) fn bind_action(
             before: Span::append(arena, before),
         },
         RowAction::Check(version) => BoundAction::Check(version),
-        RowAction::CheckColumnCount(count) => BoundAction::CheckColumnCount(count),
+        RowAction::CheckColumns(expected) => BoundAction::CheckColumns(expected),
         RowAction::Require(condition) => BoundAction::Require {
             operand: encode_operand(table, &condition, arena)?,
             comparison: condition.comparison,

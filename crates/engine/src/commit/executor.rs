@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use waybill_protocol::limits::MAX_REQUEST_BYTES;
-use waybill_protocol::{Comparison, Error, ErrorCode, ExpectedVersion, LogMode};
+use waybill_protocol::{Comparison, Error, ErrorCode, ExpectedColumns, ExpectedVersion, LogMode};
 use waybill_store::{EntryValue, StagedView, TableId};
 use waybill_wal::Lsn;
 
@@ -361,7 +361,12 @@ impl Executor {
                     _ => return conflict(&format!("the row has version {version}")),
                 }
             }
-            BoundAction::CheckColumnCount(expected) => {
+            BoundAction::CheckColumns(ExpectedColumns::AddedThrough(lsn)) => {
+                if let Some(column) = table.find_column_added_after(lsn) {
+                    return conflict(&format!("column {} was added after LSN {lsn}", column.name));
+                }
+            }
+            BoundAction::CheckColumns(ExpectedColumns::Count(expected)) => {
                 let count = table.iter_columns().count();
                 if count != expected as usize {
                     return conflict(&format!("the table has {count} columns"));
@@ -432,6 +437,16 @@ impl Executor {
     ) -> Result<(), Error> {
         self.merged_row.clear();
         patch_row(base.get_bytes(&self.values), patch, &mut self.merged_row);
+        // The values of dropped columns would count toward the limit of the row.
+        if let dropped_ids @ [_, ..] = table.get_dropped_ids() {
+            self.operand.clear();
+            patch_row(
+                &self.merged_row,
+                dropped_ids.iter().map(|&id| (id, None)),
+                &mut self.operand,
+            );
+            std::mem::swap(&mut self.merged_row, &mut self.operand);
+        }
         // A row that exists has its required columns, and no patch makes one null.
         if base.get_range().is_empty() {
             check_required_columns(table, decode_row(&self.merged_row).map(|column| column.0))?;

@@ -319,6 +319,9 @@ impl OpenImports {
                 return reject("writes to a dropped table");
             }
             None => {
+                for table in part.tables.iter().filter_map(|&id| catalog.get_table(id)) {
+                    table.check_import_names(import_id)?;
+                }
                 // The log mode can have changed since the part was encoded.
                 for &table in &part.tables_with_operands {
                     check_operands_are_allowed(catalog, table)?;

@@ -495,6 +495,8 @@ impl Replayer {
                 );
             }
             SchemaChange::AddColumn(..)
+            | SchemaChange::RenameColumn(..)
+            | SchemaChange::DropColumn(..)
             | SchemaChange::SetLogMode(..)
             | SchemaChange::RaiseVersion(_) => {}
             SchemaChange::ExpireRows(id, expiry_lsn) => {

@@ -236,7 +236,7 @@ impl Primary {
             ScanOptions::ALL,
             IoMode::Blocking,
             |key, version, row| {
-                let values = decode_row(row).map(|(_, value)| match value {
+                let values = table.decode_row(row).map(|(_, _, value)| match value {
                     Value::Integer(integer) => integer.to_string(),
                     Value::Bytes(bytes) => bytes.escape_ascii().to_string(),
                 });

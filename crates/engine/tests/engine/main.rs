@@ -1,6 +1,7 @@
 //! Tests of one database on the fault-injecting file system, with its stages run by hand.
 
 mod checkpoints;
+mod column_changes;
 mod commit_ids;
 mod disk_space;
 mod expiry;

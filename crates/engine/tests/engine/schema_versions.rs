@@ -13,7 +13,27 @@ fn command_with_version_conflicts_only_after_one_that_it_could_undo() {
     let expire = "TABLE.EXPIRE - VERSION {} t BEFORE 1";
     let repeat_create = "TABLE.GUARD id TABLE.CREATE t n INT s TEXT";
     let recreate = ["TABLE.DROP - t", "TABLE.CREATE t n INT"];
-    let cases: [(&str, &[&str], bool); 14] = [
+    let cases: [(&str, &[&str], bool); 18] = [
+        (
+            add_column,
+            &["TABLE.ADDCOLUMN t m INT", "TABLE.DROPCOLUMN - t m"],
+            true,
+        ),
+        (
+            add_column,
+            &["TABLE.ADDCOLUMN t m INT", "TABLE.RENAMECOLUMN - t m k"],
+            true,
+        ),
+        (
+            "TABLE.RENAMECOLUMN - VERSION {} t n m",
+            &["TABLE.RENAMECOLUMN - t n m", "TABLE.RENAMECOLUMN - t m n"],
+            true,
+        ),
+        (
+            "TABLE.DROPCOLUMN - VERSION {} t n",
+            &["TABLE.GUARD id TABLE.ADDCOLUMN t n INT"],
+            true,
+        ),
         (drop, &["TABLE.ADDCOLUMN t m INT"], true),
         (drop, &[repeat_create], true),
         (drop, &recreate, true),

@@ -224,6 +224,15 @@ impl FeedSink for Page {
                     column,
                 );
             }
+            Change::RenameColumn(table, column, new_name) => {
+                let mut writer = self.begin_change("rename_column", &table.name, 2);
+                writer.write_bytes(column.name.as_bytes());
+                writer.write_bytes(new_name.as_bytes());
+            }
+            Change::DropColumn(table, column) => {
+                (self.begin_change("drop_column", &table.name, 1))
+                    .write_bytes(column.name.as_bytes());
+            }
             Change::Expire { table, before_lsn } => self
                 .begin_change("expire", &table.name, 1)
                 .write_integer(before_lsn),

@@ -110,8 +110,8 @@ pub async fn export_tables(
     options: &ExportOptions,
     report_progress: impl Fn(u64),
 ) -> Result<ExportReport> {
-    let (snapshot, tables) = open_snapshot_with_tables(client).await?;
-    let result = write_files(&snapshot, &tables, options, &report_progress).await;
+    let snapshot = client.open_snapshot().await?;
+    let result = write_files(&snapshot, options, &report_progress).await;
     // If this fails, the node releases the snapshot after its timeout.
     let _ = snapshot.close().await;
     let (report, outputs) = result?;
@@ -119,29 +119,30 @@ pub async fn export_tables(
     Ok(report)
 }
 
-/// A snapshot does not list its tables, so the list must be equal before and after it is opened.
-async fn open_snapshot_with_tables(client: &Client) -> Result<(Snapshot, Vec<TableDefinition>)> {
-    let mut previous_tables = None;
-    loop {
-        let snapshot = client.open_snapshot().await?;
-        let tables = snapshot.list_tables().await?;
-        if previous_tables.as_ref() == Some(&tables) {
-            return Ok((snapshot, tables));
+/// Returns the node's tables. Those that `options` name have the columns that they have in `snapshot`.
+async fn list_tables(snapshot: &Snapshot, options: &ExportOptions) -> Result<Vec<TableDefinition>> {
+    let mut tables = snapshot.list_tables().await?;
+    for table in &mut tables {
+        let mut names = options
+            .other_pairs
+            .iter()
+            .step_by(2)
+            .chain([&options.table]);
+        if names.any(|name| *name == table.name) {
+            *table = snapshot.get_schema(&table.name).await?.definition;
         }
-        previous_tables = Some(tables);
-        // If this fails, the node releases the snapshot after its timeout.
-        let _ = snapshot.close().await;
     }
+    Ok(tables)
 }
 
 async fn write_files(
     snapshot: &Snapshot,
-    tables: &[TableDefinition],
     options: &ExportOptions,
     report_progress: impl Fn(u64),
 ) -> Result<(ExportReport, Outputs)> {
     let first = (&*options.table, &*options.file);
-    let jobs = plan_jobs(tables, first, &options.other_pairs, &options.keys)?;
+    let tables = list_tables(snapshot, options).await?;
+    let jobs = plan_jobs(&tables, first, &options.other_pairs, &options.keys)?;
     let describe_file = |job: &Job| format!("cannot write {}", job.file.display());
     let mut row_count = 0;
     let mut outputs = Outputs::create(options.output_directory.as_deref())?;

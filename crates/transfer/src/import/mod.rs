@@ -86,7 +86,13 @@ pub async fn import_files(
             let manifest = Manifest::read_beside(&job.file).context(NOT_IMPORTED)?;
             job.exported_row_count = manifest.map(|manifest| manifest.row_count);
         }
-        job.required_columns = client.get_schema(&job.table.name).await?.required_columns;
+        let schema = client.get_schema(&job.table.name).await?;
+        ensure!(
+            schema.definition == job.table,
+            "{NOT_IMPORTED}: table {} has just changed",
+            job.table.name
+        );
+        (job.required_columns, job.columns_version) = (schema.required_columns, schema.version);
     }
     let describe_file = |job: &Job| format!("{NOT_IMPORTED}: cannot read {}", job.file.display());
     let open_source = |job: &Job| Source::open(&job.file).with_context(|| describe_file(job));
@@ -260,7 +266,7 @@ impl ImportRun<'_> {
                 self.options,
             );
             transaction.append(&receipt.build_insert(summary));
-            transaction.check_columns(&job.table.name, job.table.columns.len());
+            transaction.check_columns_since(&job.table.name, job.columns_version);
             row_count += summary.row_count;
         }
         let commit_id = format!("import-{:032x}", rand::random::<u128>());

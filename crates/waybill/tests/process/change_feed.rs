@@ -80,6 +80,9 @@ impl Replica {
                 Change::CreateTable { table, .. } => {
                     assert!(self.tables.insert(table.name, BTreeMap::new()).is_none());
                 }
+                Change::RenameColumn { .. } | Change::DropColumn { .. } => {
+                    panic!("these tests change no column")
+                }
                 Change::Expire { table, before_lsn } => self
                     .get_rows(&table)
                     .retain(|_, row| row.version >= before_lsn),

@@ -8,6 +8,7 @@ mod chains;
 mod change_feed;
 mod cluster_commands;
 mod cold_reads;
+mod column_changes;
 mod contention;
 mod data_directory;
 mod database_identity;

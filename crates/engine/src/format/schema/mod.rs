@@ -15,6 +15,7 @@ pub use self::index::StoredIndex;
 use self::index::StoredIndexStatus;
 pub use self::postcard_layout::PostcardDefinition;
 use super::FormatError;
+use crate::ColumnId;
 use crate::index::{Index, IndexStatus};
 
 /// A logged change of a whole table.
@@ -22,6 +23,8 @@ use crate::index::{Index, IndexStatus};
 pub enum SchemaChange {
     CreateTable(TableId, TableDefinition, LogMode),
     AddColumn(TableId, Column),
+    RenameColumn(TableId, ColumnId, String),
+    DropColumn(TableId, ColumnId),
     DropTable(TableId),
     /// Deletes the rows whose version is below the LSN. No later write has such a version.
     ExpireRows(TableId, Lsn),
@@ -39,7 +42,7 @@ pub enum SchemaChange {
 struct StoredChange {
     #[prost(uint32, tag = "1")]
     table: u32,
-    #[prost(oneof = "StoredAction", tags = "2, 3, 4, 5, 6, 7, 16, 17, 18")]
+    #[prost(oneof = "StoredAction", tags = "2, 3, 4, 5, 6, 7, 8, 9, 16, 17, 18")]
     action: Option<StoredAction>,
 }
 
@@ -63,6 +66,18 @@ enum StoredAction {
     DropIndex(u32),
     #[prost(message, tag = "18")]
     SetIndexStatus(StoredIndexStatus),
+    #[prost(message, tag = "8")]
+    RenameColumn(StoredNewName),
+    #[prost(uint32, tag = "9")]
+    DropColumn(u32),
+}
+
+#[derive(Clone, Message)]
+struct StoredNewName {
+    #[prost(uint32, tag = "1")]
+    column_id: u32,
+    #[prost(string, tag = "2")]
+    name: String,
 }
 
 #[derive(Clone, Message)]
@@ -166,6 +181,14 @@ impl SchemaChange {
             Self::CreateIndex(id, index) => (*id, StoredAction::CreateIndex(index.into())),
             Self::DropIndex(id, index_id) => (*id, StoredAction::DropIndex(*index_id)),
             Self::SetIndexStatus(id, status) => (*id, StoredAction::SetIndexStatus(status.into())),
+            Self::RenameColumn(id, column_id, name) => {
+                let (column_id, name) = (*column_id as u32, name.clone());
+                (
+                    *id,
+                    StoredAction::RenameColumn(StoredNewName { column_id, name }),
+                )
+            }
+            Self::DropColumn(id, column_id) => (*id, StoredAction::DropColumn(*column_id as u32)),
             Self::DropTable(id) => (*id, StoredAction::DropTable(())),
             Self::ExpireRows(id, lsn) => (*id, StoredAction::ExpireRows(*lsn)),
             Self::SetLogMode(id, mode) => (*id, StoredAction::SetLogsRows(*mode == LogMode::Rows)),
@@ -193,6 +216,10 @@ impl SchemaChange {
             StoredAction::CreateIndex(index) => Self::CreateIndex(table, index.try_into()?),
             StoredAction::DropIndex(index_id) => Self::DropIndex(table, index_id),
             StoredAction::SetIndexStatus(status) => Self::SetIndexStatus(table, status.try_into()?),
+            StoredAction::RenameColumn(stored) => {
+                Self::RenameColumn(table, stored.column_id as ColumnId, stored.name)
+            }
+            StoredAction::DropColumn(column_id) => Self::DropColumn(table, column_id as ColumnId),
             StoredAction::DropTable(()) => Self::DropTable(table),
             StoredAction::ExpireRows(lsn) => Self::ExpireRows(table, lsn),
             StoredAction::SetLogsRows(logs_rows) => {

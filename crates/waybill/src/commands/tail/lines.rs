@@ -164,6 +164,15 @@ impl Members<'_> {
                 .add_text("change", "add_column")
                 .add_text("column", column)
                 .add_text("column_type", column_type.as_str()),
+            Change::RenameColumn {
+                column, new_name, ..
+            } => self
+                .add_text("change", "rename_column")
+                .add_text("column", column)
+                .add_text("new_name", new_name),
+            Change::DropColumn { column, .. } => self
+                .add_text("change", "drop_column")
+                .add_text("column", column),
             Change::Expire { before_lsn, .. } => self
                 .add_text("change", "expire")
                 .add_integer("before_lsn", Some(*before_lsn)),
