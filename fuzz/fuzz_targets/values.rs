@@ -11,7 +11,10 @@ fuzz_target!(|text: &[u8]| {
     for column_type in decimals.chain([ColumnType::Int, ColumnType::Bool, ColumnType::Timestamp]) {
         if let Ok(Value::Integer(integer)) = column_type.parse_value(text) {
             let formatted = column_type.format_integer(integer);
-            assert_eq!(column_type.parse_value(&formatted), Ok(Value::Integer(integer)));
+            assert_eq!(
+                column_type.parse_value(&formatted),
+                Ok(Value::Integer(integer))
+            );
         }
     }
 });

@@ -24,7 +24,9 @@ fn create_write(database: &Database, command: Command<'_>) -> Option<WriteReques
             batch.add_resolve(id);
             batch.set_after_lsn(after_lsn);
         }
-Command::ChangeSchema(command) | Command::DropSchemaObject(command) => batch.add_schema_command(command),
+        Command::ChangeSchema(command) | Command::DropSchemaObject(command) => {
+            batch.add_schema_command(command)
+        }
         Command::BeginImport => return Some(WriteRequest::BeginImport),
         Command::AbortImport { import_id } => return Some(WriteRequest::AbortImport(import_id)),
         Command::AddImportPart {
