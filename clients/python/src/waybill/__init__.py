@@ -20,15 +20,18 @@ from waybill.feed import (
     CreateTable,
     Delete,
     DeleteRange,
+    DropColumn,
     DropTable,
     Expire,
     FeedTransaction,
     Merge,
     Put,
     PutIfAbsent,
+    RenameColumn,
 )
 from waybill.find import Count, CountPage, Find, Page
 from waybill.imports import Import
+from waybill.indexes import Index
 from waybill.query import Get, Query, ReadReply, Scan
 from waybill.snapshot import Snapshot
 from waybill.table import Key, Row, Table
@@ -49,12 +52,14 @@ __all__ = [
     "Delete",
     "DeleteRange",
     "DisconnectedError",
+    "DropColumn",
     "DropTable",
     "Expire",
     "FeedTransaction",
     "Find",
     "Get",
     "Import",
+    "Index",
     "IneligibleNodeError",
     "Key",
     "Merge",
@@ -65,6 +70,7 @@ __all__ = [
     "PutIfAbsent",
     "Query",
     "ReadReply",
+    "RenameColumn",
     "Row",
     "Scale",
     "Scan",

@@ -13,8 +13,9 @@ from waybill.errors import ConnectError, OutcomeUnknownError, PipelineError, Way
 from waybill.feed import ChangeFeed
 from waybill.find import Count, Find, iter_pages
 from waybill.imports import Import
+from waybill.indexes import Index, list_indexes, wait_for_index
 from waybill.monitor import Monitor, Options
-from waybill.query import Get, Query, ReadReply, Scan, encode_queries
+from waybill.query import Get, Query, ReadReply, Scan
 from waybill.router import Router
 from waybill.schema import SchemaCache
 from waybill.session import Session
@@ -35,11 +36,13 @@ class Client:
     """A thread-safe client of one cluster, with a connection pool per node.
 
     A read reflects every commit and read that completed in the same session before it began.
-    The client uses only nodes of the database that it found first, in the highest term seen.
+    The client uses only nodes of one database, in the highest term seen.
 
     Args:
         addresses: Nodes, as `HOST:PORT`, of which one must answer. The primary may be left out;
             reads use the followers that are listed.
+        cluster_name: The `--cluster-name` of the nodes. With it, one listed node that reports it
+            suffices. Without it, the first request waits until a majority reports one database.
         connect_timeout: Seconds for opening a connection, and for asking a node for its role.
         request_timeout: Seconds for which one attempt of a request may receive nothing.
         retry_timeout: Seconds after which a request is not attempted again.
@@ -54,6 +57,7 @@ class Client:
         self,
         addresses: str | Sequence[str] = "127.0.0.1:7400",
         *,
+        cluster_name: str | None = None,
         connect_timeout: float = 2.0,
         request_timeout: float = 10.0,
         retry_timeout: float = 30.0,
@@ -64,10 +68,16 @@ class Client:
         if isinstance(addresses, str):
             addresses = addresses.split(",")
         options = Options(
-            connect_timeout, request_timeout, retry_timeout, max_lag, redis_options, insecure_no_tls
+            connect_timeout,
+            request_timeout,
+            retry_timeout,
+            max_lag,
+            redis_options,
+            insecure_no_tls,
+            cluster_name,
         )
         router = Router(Monitor(addresses, options))
-        self._session = Session(router, Committer(router), SchemaCache(router))
+        self._session = Session(router, Committer(router), SchemaCache())
 
     def __enter__(self) -> Client:
         return self
@@ -116,6 +126,16 @@ class Client:
         command = [b"TABLE.ADDCOLUMN", *table.encode_column_definition(column)]
         return self._session.execute_schema_command(b"TABLE.GUARD", command)
 
+    def rename_column(self, table: Table[Any], column: str, new_name: str) -> int:
+        """Renames a column. From the returned LSN on, requests with the old name fail."""
+        arguments = [table.encoded_name, column.encode(), new_name.encode()]
+        return self._session.execute_schema_command(b"TABLE.RENAMECOLUMN", arguments)
+
+    def drop_column(self, table: Table[Any], column: str) -> int:
+        """Drops a column with its values."""
+        arguments = [table.encoded_name, column.encode()]
+        return self._session.execute_schema_command(b"TABLE.DROPCOLUMN", arguments)
+
     def set_log_mode(self, table: Table[Any], mode: Literal["ROWS", "CHANGES"]) -> int:
         """Sets whether the feed has whole rows for the later updates of `table`."""
         command = [b"TABLE.SETLOG", table.encoded_name, mode.encode()]
@@ -123,9 +143,30 @@ class Client:
 
     def drop_table(self, table: Table[Any]) -> int:
         """Drops `table` with its rows, and aborts the imports into it."""
-        lsn = self._session.execute_schema_command(b"TABLE.DROP", [table.encoded_name])
-        self._session.schemas.clear()
+        return self._session.execute_schema_command(b"TABLE.DROP", [table.encoded_name])
+
+    def create_index(
+        self, table: Table[Any], name: str, *columns: str, unique: bool = False
+    ) -> int:
+        """Creates an index, and waits until it is ready. Succeeds if the same one exists.
+
+        The build survives this call, and a change of the primary. If rows violate the index, this
+        raises `ServerError`, and the failed index stays until it is dropped.
+        """
+        arguments = [table.encoded_name, name.encode(), b"%d" % len(columns)]
+        arguments += [*map(str.encode, columns), *[b"UNIQUE"] * unique]
+        lsn = self._session.execute_schema_command(b"INDEX.CREATE", arguments)
+        wait_for_index(self._session, table, name)
         return lsn
+
+    def drop_index(self, table: Table[Any], name: str) -> int:
+        """Drops an index, or ends its build."""
+        arguments = [table.encoded_name, name.encode()]
+        return self._session.execute_schema_command(b"INDEX.DROP", arguments)
+
+    def list_indexes(self, table: Table[Any] | None = None) -> list[Index]:
+        """Returns the indexes that the primary has, of all tables or of one."""
+        return list_indexes(self._session, table)
 
     def expire_rows(self, table: Table[Any], age: timedelta) -> int:
         """Deletes the rows of `table` whose last write is at least `age` old."""
@@ -202,8 +243,10 @@ class Client:
         """
         if not queries:
             return ReadReply(queries, (self._session.lsn, []))
-        reply, node = self._session.execute_read(b"READ", encode_queries(queries))
-        self._session.schemas.check_queries(queries, node, reply)
+        session = self._session
+        reply = session.schemas.execute_read(
+            queries, lambda arguments: session.execute_read(b"READ", arguments)[0]
+        )
         return ReadReply(queries, reply)
 
     def get(self, table: Table[T], key: Key) -> Row[T] | None:

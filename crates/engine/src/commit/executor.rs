@@ -1,7 +1,9 @@
 //! Runs the operations of one transaction and encodes their effects.
 
+use std::ops::Range;
+
 use waybill_protocol::limits::MAX_REQUEST_BYTES;
-use waybill_protocol::{Comparison, Error, ErrorCode, ExpectedVersion, LogMode};
+use waybill_protocol::{Comparison, Error, ErrorCode, ExpectedColumns, ExpectedVersion, LogMode};
 use waybill_store::{EntryValue, StagedView, TableId};
 use waybill_wal::Lsn;
 
@@ -150,16 +152,53 @@ impl Executor {
         }
         for &(index, record) in &self.written_rows {
             let slot = &slots[index];
-            let value = match slot.effect {
-                Some(effect) if matches!(self.rows[index], RowState::Reused) => {
-                    effect.image.map(|image| image.get_bytes(arena))
-                }
-                _ => self.get_written_image(index),
-            };
+            let value = self.get_after_image(index, slot, arena);
             let version = get_row_version(first_lsn, record.end as usize);
             let image = value.map(|value| (version, value));
             recent_writes.record_row(slot, slot.key.get_bytes(arena), image, commit_lsn);
         }
+    }
+
+    #[inline]
+    fn get_after_image<'a>(
+        &'a self,
+        index: usize,
+        slot: &RowSlot,
+        arena: &'a [u8],
+    ) -> Option<&'a [u8]> {
+        match slot.effect {
+            Some(effect) if matches!(self.rows[index], RowState::Reused) => {
+                effect.image.map(|image| image.get_bytes(arena))
+            }
+            _ => self.get_written_image(index),
+        }
+    }
+
+    /// Returns the index among `slots` and the after-image of each row that the last transaction writes.
+    pub fn iter_written_rows<'a>(
+        &'a self,
+        slots: &'a [RowSlot],
+        arena: &'a [u8],
+    ) -> impl Iterator<Item = (usize, Option<&'a [u8]>)> {
+        (self.written_rows.iter())
+            .map(move |&(index, _)| (index, self.get_after_image(index, &slots[index], arena)))
+    }
+
+    /// Adds encoded `records`, which change no row, to those of the last transaction.
+    pub fn append_records(&mut self, records: &[u8]) {
+        self.records.extend_from_slice(records);
+    }
+
+    /// Returns the start and the end of each range that the last transaction deletes.
+    pub fn iter_deleted_ranges<'a>(
+        &'a self,
+        slots: &'a [RowSlot],
+        arena: &'a [u8],
+    ) -> impl Iterator<Item = Range<(TableId, &'a [u8])>> {
+        self.deleted_ranges.iter().map(move |&(row_index, before)| {
+            let RowSlot { table, key, .. } = slots[row_index];
+            (table, key.get_bytes(arena))..(table, before.get_bytes(arena))
+        })
     }
 
     /// Returns the table of each range that the last transaction, which has `slots`, deletes.
@@ -322,7 +361,12 @@ impl Executor {
                     _ => return conflict(&format!("the row has version {version}")),
                 }
             }
-            BoundAction::CheckColumnCount(expected) => {
+            BoundAction::CheckColumns(ExpectedColumns::AddedThrough(lsn)) => {
+                if let Some(column) = table.find_column_added_after(lsn) {
+                    return conflict(&format!("column {} was added after LSN {lsn}", column.name));
+                }
+            }
+            BoundAction::CheckColumns(ExpectedColumns::Count(expected)) => {
                 let count = table.iter_columns().count();
                 if count != expected as usize {
                     return conflict(&format!("the table has {count} columns"));
@@ -393,6 +437,16 @@ impl Executor {
     ) -> Result<(), Error> {
         self.merged_row.clear();
         patch_row(base.get_bytes(&self.values), patch, &mut self.merged_row);
+        // The values of dropped columns would count toward the limit of the row.
+        if let dropped_ids @ [_, ..] = table.get_dropped_ids() {
+            self.operand.clear();
+            patch_row(
+                &self.merged_row,
+                dropped_ids.iter().map(|&id| (id, None)),
+                &mut self.operand,
+            );
+            std::mem::swap(&mut self.merged_row, &mut self.operand);
+        }
         // A row that exists has its required columns, and no patch makes one null.
         if base.get_range().is_empty() {
             check_required_columns(table, decode_row(&self.merged_row).map(|column| column.0))?;

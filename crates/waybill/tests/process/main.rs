@@ -3,12 +3,15 @@
 
 mod authentication;
 mod backup;
+mod certificates;
 mod chains;
 mod change_feed;
 mod cluster_commands;
 mod cold_reads;
+mod column_changes;
 mod contention;
 mod data_directory;
+mod database_identity;
 mod exhaustion;
 mod failover;
 mod format_fixtures;
