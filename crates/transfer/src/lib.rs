@@ -9,8 +9,10 @@ mod ambiguity;
 mod export;
 mod import;
 mod job;
+mod manifest;
 mod notation;
 mod overload;
+mod postgres_text;
 mod typed_cells;
 
 use std::path::Path;

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use prost::Message;
 
+use super::history::{Rename, RenameHistory};
 use super::table::TableColumn;
 use super::{Catalog, Table};
 use crate::format::FormatError;
-use crate::format::schema::{StoredColumn, decode_key_prefix_length, decode_log_mode};
+use crate::format::schema::{StoredColumn, StoredIndex, decode_key_prefix_length, decode_log_mode};
 
 #[derive(Clone, Message)]
 pub(crate) struct StoredCatalog {
@@ -51,6 +52,12 @@ struct StoredTable {
     created_lsn: u64,
     #[prost(uint64, tag = "8")]
     log_mode_lsn: u64,
+    #[prost(message, repeated, tag = "16")]
+    indexes: Vec<StoredIndex>,
+    #[prost(message, repeated, tag = "9")]
+    renames: Vec<StoredRename>,
+    #[prost(uint64, tag = "10")]
+    renames_start_lsn: u64,
 }
 
 /// Its id is its index in [`StoredTable::columns`].
@@ -60,6 +67,18 @@ struct StoredTableColumn {
     column: StoredColumn,
     #[prost(uint64, tag = "2")]
     added_lsn: u64,
+    #[prost(uint64, optional, tag = "3")]
+    dropped_lsn: Option<u64>,
+}
+
+#[derive(Clone, Message)]
+struct StoredRename {
+    #[prost(uint64, tag = "1")]
+    lsn: u64,
+    #[prost(uint32, tag = "2")]
+    column_id: u32,
+    #[prost(string, tag = "3")]
+    old_name: String,
 }
 
 impl From<&Arc<Table>> for StoredTable {
@@ -67,6 +86,12 @@ impl From<&Arc<Table>> for StoredTable {
         let columns = table.columns.iter().map(|entry| StoredTableColumn {
             column: (&entry.column).into(),
             added_lsn: entry.added_lsn,
+            dropped_lsn: entry.dropped_lsn,
+        });
+        let renames = table.history.renames.iter().map(|rename| StoredRename {
+            lsn: rename.lsn,
+            column_id: rename.column_id as u32,
+            old_name: rename.old_name.clone(),
         });
         Self {
             id: table.id,
@@ -77,6 +102,9 @@ impl From<&Arc<Table>> for StoredTable {
             schema_version: table.schema_version,
             created_lsn: table.created_lsn,
             log_mode_lsn: table.log_mode_lsn,
+            indexes: table.indexes.iter().map(Into::into).collect(),
+            renames: renames.collect(),
+            renames_start_lsn: table.history.start_lsn,
         }
     }
 }
@@ -85,10 +113,19 @@ impl TryFrom<StoredTable> for Table {
     type Error = FormatError;
 
     fn try_from(stored: StoredTable) -> Result<Self, FormatError> {
+        if (stored.renames.iter()).any(|rename| rename.column_id as usize >= stored.columns.len()) {
+            return Err(FormatError::invalid("a rename names no column"));
+        }
+        let renames = stored.renames.into_iter().map(|rename| Rename {
+            lsn: rename.lsn,
+            column_id: rename.column_id as usize,
+            old_name: rename.old_name,
+        });
         let columns = stored.columns.into_iter().map(|entry| {
             Ok::<_, FormatError>(TableColumn {
                 column: entry.column.try_into()?,
                 added_lsn: entry.added_lsn,
+                dropped_lsn: entry.dropped_lsn,
             })
         });
         Ok(Self {
@@ -99,7 +136,13 @@ impl TryFrom<StoredTable> for Table {
             schema_version: stored.schema_version,
             created_lsn: stored.created_lsn,
             log_mode_lsn: stored.log_mode_lsn,
+            indexes: (stored.indexes.into_iter().map(TryInto::try_into))
+                .collect::<Result<_, _>>()?,
             columns: columns.collect::<Result<_, _>>()?,
+            history: RenameHistory {
+                renames: renames.collect(),
+                start_lsn: stored.renames_start_lsn,
+            },
             cache: Default::default(),
         })
     }
@@ -148,9 +191,13 @@ impl Catalog {
     /// Fails unless the tables have the invariants that [`Self::apply_change`] keeps.
     pub(super) fn with_decoded_tables(
         mut self,
-        tables: Vec<Table>,
+        mut tables: Vec<Table>,
         dropped_tables: Vec<Table>,
     ) -> Result<Self, FormatError> {
+        let indexes = Vec::from_iter(tables.iter_mut().flat_map(|table| {
+            let id = table.id;
+            table.indexes.drain(..).map(move |index| (id, index))
+        }));
         let has_valid_ids = (tables.iter().chain(&dropped_tables))
             .all(|table| (1..=self.last_table_id).contains(&table.id));
         if !has_valid_ids
@@ -161,6 +208,10 @@ impl Catalog {
             return Err(FormatError::invalid(
                 "a table has an invalid id or a repeated name",
             ));
+        }
+        for (table_id, index) in indexes {
+            (self.insert_index(table_id, index))
+                .ok_or_else(|| FormatError::invalid("an index does not fit its table"))?;
         }
         self.dropped_tables = dropped_tables.into_iter().map(Arc::new).collect();
         Ok(self)
@@ -173,6 +224,7 @@ mod tests {
 
     use super::*;
     use crate::format::schema::SchemaChange;
+    use crate::index::{Accuracy, Index, IndexState, IndexStatus};
 
     fn create_catalog() -> Catalog {
         let create_column = |name: &str| Column {
@@ -188,14 +240,38 @@ mod tests {
             };
             SchemaChange::CreateTable(id, definition, LogMode::Changes)
         };
+        let create_status = |state| IndexStatus {
+            state,
+            built_row_count: 9,
+            accuracy: Accuracy::Sampled,
+        };
+        let create_index = |id: u32, state| {
+            let index = Index {
+                id,
+                name: id.to_string(),
+                column_ids: vec![1, 0],
+                is_unique: id == 5,
+                status: create_status(state),
+                created_lsn: 0,
+            };
+            SchemaChange::CreateIndex(1, index)
+        };
         let changes = [
             create_table(1, "t"),
             create_table(2, "u"),
             create_table(3, "dropped"),
             SchemaChange::SetLogMode(1, LogMode::Rows),
             SchemaChange::AddColumn(1, create_column("b")),
+            create_index(4, IndexState::Building(b"key".into())),
+            create_index(5, IndexState::Waiting),
+            create_index(6, IndexState::Ready),
+            SchemaChange::SetIndexStatus(6, create_status(IndexState::Failed("reason".into()))),
+            create_index(7, IndexState::Ready),
+            SchemaChange::DropIndex(1, 7),
             SchemaChange::DropTable(3),
             SchemaChange::RaiseVersion(b"absent".into()),
+            SchemaChange::RenameColumn(1, 1, "c".into()),
+            SchemaChange::DropColumn(2, 0),
         ];
         let mut catalog = Catalog::default();
         for (lsn, change) in (1..).zip(changes) {
@@ -215,9 +291,13 @@ mod tests {
 
     #[test]
     fn inconsistent_catalog_is_refused() {
-        let forgeries: [fn(&mut StoredCatalog); 6] = [
+        let forgeries: [fn(&mut StoredCatalog); _] = [
+            |catalog| catalog.tables[0].indexes[0].id = 2,
+            |catalog| catalog.tables[0].indexes[0].id = 5,
+            |catalog| catalog.tables[0].indexes[0].column_ids.push(2),
             |catalog| catalog.last_table_id = 2,
             |catalog| catalog.tables[0].id = 0,
+            |catalog| catalog.tables[0].renames[0].column_id = 2,
             |catalog| catalog.tables[0].id = 2,
             |catalog| catalog.tables[0].name = "u".into(),
             |catalog| catalog.tables[0].key_prefix_length = Some(1 << 16),
@@ -234,10 +314,10 @@ mod tests {
     fn forgotten_name_keeps_a_version_that_is_not_too_low() {
         let mut catalog = create_catalog();
         for lsn in 100..100 + waybill_protocol::limits::MAX_TABLE_COUNT as u64 {
-            assert!(catalog.get_absent_version(b"dropped") >= 6);
+            assert!(catalog.get_absent_version(b"dropped") >= 12);
             let change = SchemaChange::RaiseVersion(lsn.to_string().into());
             catalog.apply_change(&change, lsn).unwrap();
         }
-        assert_eq!(catalog.get_absent_version(b"dropped"), 7);
+        assert_eq!(catalog.get_absent_version(b"dropped"), 13);
     }
 }

@@ -8,6 +8,7 @@ mod authentication;
 mod cluster;
 mod compatibility;
 mod feed;
+mod indexes;
 mod reads;
 mod waits;
 mod writes;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use waybill_engine::{CommitBatch, Database, WriteRequest};
-use waybill_protocol::{Arguments, Command, Error, Hello, OwnedArguments, ReplyWriter};
+use waybill_protocol::{Arguments, Command, Error, ErrorCode, Hello, OwnedArguments, ReplyWriter};
 use waybill_replication::{AdminCommand, PromoteOptions};
 
 use self::compatibility::UnsupportedModes;
@@ -119,7 +120,15 @@ impl<'a> Session<'a> {
         match result {
             Ok(disposition) => Ok(disposition),
             Err(Failure::Request(error)) => {
-                self.reject(&error).await.map(|()| Disposition::Continue)
+                self.reject(&error).await?;
+                // A load balancer or a name can lead only a new connection to the new primary.
+                let is_demoted =
+                    error.code == ErrorCode::ReadOnly && self.context.has_accepted_writes();
+                Ok(if is_demoted {
+                    Disposition::Close
+                } else {
+                    Disposition::Continue
+                })
             }
             Err(Failure::Connection(error)) => Err(error),
         }
@@ -182,6 +191,7 @@ impl<'a> Session<'a> {
                 self.submit(WriteRequest::AbortImport(import_id))?
             }
             Command::ListTables { table } => self.list_tables(table).await?,
+            Command::ListIndexes { table } => self.list_indexes(table).await?,
             Command::ListTableSizes => self.list_table_sizes().await?,
             Command::SetClientName(name) => {
                 self.slot.client.set_name(name);

@@ -35,6 +35,7 @@ use self::reader::{BatchReader, InputSummary, SharedState};
 use self::receipt::{EarlierImport, Receipt, find_earlier_imports};
 use self::source::Source;
 use crate::job::{Job, plan_jobs};
+use crate::manifest::Manifest;
 
 /// Keeps an unreachable primary from delaying the report of an error.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -81,7 +82,17 @@ pub async fn import_files(
     let tables = client.list_tables().await?;
     let mut jobs = plan_jobs(&tables, first, &options.other_pairs, &options.keys)?;
     for job in &mut jobs {
-        job.required_columns = client.get_schema(&job.table.name).await?.required_columns;
+        if options.expect_rows.is_none() {
+            let manifest = Manifest::read_beside(&job.file).context(NOT_IMPORTED)?;
+            job.exported_row_count = manifest.map(|manifest| manifest.row_count);
+        }
+        let schema = client.get_schema(&job.table.name).await?;
+        ensure!(
+            schema.definition == job.table,
+            "{NOT_IMPORTED}: table {} has just changed",
+            job.table.name
+        );
+        (job.required_columns, job.columns_version) = (schema.required_columns, schema.version);
     }
     let describe_file = |job: &Job| format!("{NOT_IMPORTED}: cannot read {}", job.file.display());
     let open_source = |job: &Job| Source::open(&job.file).with_context(|| describe_file(job));
@@ -255,7 +266,7 @@ impl ImportRun<'_> {
                 self.options,
             );
             transaction.append(&receipt.build_insert(summary));
-            transaction.check_columns(&job.table.name, job.table.columns.len());
+            transaction.check_columns_since(&job.table.name, job.columns_version);
             row_count += summary.row_count;
         }
         let commit_id = format!("import-{:032x}", rand::random::<u128>());
@@ -322,6 +333,7 @@ impl ImportRun<'_> {
                 continue;
             };
             let table = &job.table.name;
+            let mut is_unverified = false;
             if let Some(earlier_hash) = rows_hash {
                 ensure!(
                     !differences.has_other_rows(earlier_hash, self.summaries[index].rows_hash),
@@ -337,10 +349,7 @@ impl ImportRun<'_> {
                      either skipped existing rows of table {table} or gave other rows, as with \
                      other options; pass a new --run-id to import it again"
                 );
-                tracing::warn!(
-                    "cannot verify that the import at LSN {lsn} had the same options: its release \
-                     did not record them, and rows of table {table} have been updated since"
-                );
+                is_unverified = !self.options.accept_unverified_receipt;
             }
             if let Some(conflict) = differences.describe_conflict(table, lsn) {
                 bail!(
@@ -348,6 +357,13 @@ impl ImportRun<'_> {
                      a new --run-id to import it again"
                 );
             }
+            ensure!(
+                !is_unverified,
+                "{NOT_IMPORTED}: cannot verify that the import of the same input at LSN {lsn} had the \
+                 same options, as its release did not record them and rows of table {table} have \
+                 been updated since; if it had, pass --accept-unverified-receipt, which keeps those \
+                 updates; a new --run-id imports the input again, over them"
+            );
         }
         Ok(())
     }

@@ -26,7 +26,12 @@ pub struct ImportOptions {
     /// Import a file again on purpose: it is applied once for each ID, such as a date.
     #[arg(long, value_name = "ID", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     pub(super) run_id: Option<String>,
-    /// Import nothing unless the files have exactly this many rows together.
+    /// Report a file as already imported although its receipt, of release 0.1.0, cannot show that the
+    /// options were the same. This imports nothing of that file.
+    #[arg(long)]
+    pub(super) accept_unverified_receipt: bool,
+    /// Import nothing unless the files have exactly this many rows together. [default: for each
+    /// file, the count in the manifest that an export has written beside it, if any]
     #[arg(long, value_name = "COUNT")]
     pub(super) expect_rows: Option<u64>,
     /// Accept a CSV file whose last row has no line break, although it may be truncated.
@@ -47,7 +52,7 @@ pub struct ImportOptions {
     /// Remove white space around keys and values.
     #[arg(long)]
     pub(super) trim: bool,
-    /// A value that means null, such as NULL or \N. An empty CSV cell always does.
+    /// A value that means null, such as NULL. An empty CSV cell always does.
     #[arg(long, value_name = "TEXT")]
     pub(super) null: Option<String>,
     /// Take CSV cells as they are: a leading apostrophe is data, and "" is empty text.
@@ -57,6 +62,10 @@ pub struct ImportOptions {
     /// data is refused]
     #[arg(long)]
     pub(super) quoting: Option<Quoting>,
+    /// The meaning of a backslash in an unquoted cell. [default: none, but a cell that could be
+    /// escaped is refused]
+    #[arg(long)]
+    pub(super) escapes: Option<Escapes>,
     /// The format. [default: from the file's extension or contents]
     #[arg(long)]
     pub(super) format: Option<Format>,
@@ -74,6 +83,15 @@ fn parse_encoding(name: &str) -> Result<&'static Encoding> {
 pub enum Quoting {
     /// It encloses the cell's value.
     Csv,
+    /// It is part of the value.
+    None,
+}
+
+/// The meaning of a backslash in an unquoted cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Escapes {
+    /// The text format of PostgreSQL's COPY: \N is null, an empty cell is empty text, and quotes are data.
+    Postgres,
     /// It is part of the value.
     None,
 }
