@@ -207,14 +207,13 @@ def upgrade_during_change(
 def upgrade_after_repair(sync_follower_count: int, index: int) -> Callable[[Cluster], None]:
     def run_case(cluster: Cluster) -> None:
         cluster.create(3, sync_follower_count)
-        for node in cluster.nodes:
-            node.stop()
-        node = cluster.nodes[index]
+        node, source = cluster.nodes[index], cluster.nodes[1 - index]
+        node.stop()
         (node.directory / "wal/witness").unlink()
-        options = ["--data-dir", node.directory, "--address", node.address, "--accept-data-loss"]
+        options = ["--data-dir", node.directory, "--address", source.address, "--accept-data-loss"]
         cluster.run_tool(cluster.old_binary, "repair", *options)
-        for node in cluster.nodes:
-            node.start(cluster.old_binary)
+        node.start(cluster.old_binary)
+        cluster.wait_until("the node serves", lambda: node.get_info().get("state") == "serving")
         cluster.commit_rows()
         cluster.upgrade(1)
 

@@ -7,7 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use waybill_client::Connector;
 use waybill_faultfs::{Fault, Operation};
 
-use crate::harness::{
+use crate::harness::{ASYNCHRONOUS, 
     Browser, Disk, Node, Proxy, Secrets, assert_contains, build_command, flip_bit,
     send_http_request, send_signal, wait_until,
 };
@@ -132,7 +132,7 @@ fn readiness_follows_seeding_and_lag_while_health_stays() {
 
 #[test]
 fn followers_stay_ready_without_a_primary_while_they_are_a_majority() {
-    let primary = Node::create_primary(HTTP_OPTION);
+    let primary = Node::create_primary(&format!("{HTTP_OPTION} {ASYNCHRONOUS}"));
     let arguments = format!(
         "--follow {} {HTTP_OPTION} --ready-max-lag 1s",
         primary.address

@@ -103,11 +103,11 @@ fn check_all_follower_images(primary_image: Image) {
             if is_primary_running {
                 wait_until("the primary refuses service", || {
                     assert!(!check_read(&primary, &expected));
-                    primary.connect().get_info("state") == "halted"
+                    primary.connect().get_info("wait_reason") == "copied_directory"
                 });
                 assert_contains(
                     &primary.connect().execute("COMMIT - PUT t a 1 n 3"),
-                    "DIVERGED",
+                    "LOADING",
                 );
             } else {
                 assert_eq!(primary.wait_for_exit(), Some(1));
@@ -124,7 +124,7 @@ fn check_all_follower_images(primary_image: Image) {
 
         if matches!(follower_image, Image::Copied | Image::Empty) {
             wait_until("the primary names the follower that it waits for", || {
-                primary.connect().get_info("progress").contains(&node_id)
+                primary.connect().get_info("wait_nodes").contains(&node_id)
             });
             check_repeatedly(|| {
                 check_read(&follower, &expected);
