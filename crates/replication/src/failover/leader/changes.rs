@@ -40,6 +40,11 @@ impl Leader {
         if self.handover.is_paused() || self.node.get_shared().get_halt().is_some() {
             return false;
         }
+        // A failed write of the log would end the process. A start has released the reserve file.
+        if !self.database.has_log_space() && self.configured_count.is_none() {
+            self.refuse_queued_command("the primary's disk is full; free space first");
+            return false;
+        }
         let pending_lsn = self.tracker.get_pending_lsn();
         let mut next = current.clone();
         if pending_lsn.is_none() && next.previous.take().is_none() {

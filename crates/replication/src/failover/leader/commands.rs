@@ -152,6 +152,16 @@ impl Leader {
         false
     }
 
+    pub(super) fn refuse_queued_command(&mut self, reason: &str) {
+        if let Some(queued) = self.queued_command.take() {
+            drop(
+                queued
+                    .reply
+                    .send(Err(AdminError::Refused(reason.to_owned()))),
+            );
+        }
+    }
+
     /// Returns the reply to the declaration of a loss, which the forced promotion sends instead.
     pub(super) fn take_removal_reply(&mut self) -> Option<AdminReply> {
         let is_removal =
