@@ -33,6 +33,8 @@ struct Progress {
     followers: BTreeMap<u64, FollowerProgress>,
     /// When the last heartbeat was sent that a quorum has answered.
     confirmed_at: Option<Timestamp>,
+    /// When the last request was sent that each voter has answered in no later term.
+    answers: BTreeMap<NodeId, (Participant, Timestamp)>,
     /// The epoch frame or the last frame that has changed the quorums, until it has a quorum.
     pending_lsn: Option<Lsn>,
     /// Whether a quorum knows of this term, so that further frames may follow the epoch frame.
@@ -79,6 +81,7 @@ impl QuorumTracker {
             logged: (database.get_membership()).expect("the epoch frame holds a membership"),
             followers: BTreeMap::new(),
             confirmed_at: None,
+            answers: BTreeMap::new(),
             pending_lsn: Some(first_lsn),
             may_append: false,
             unannounced: BTreeMap::new(),
@@ -139,6 +142,16 @@ impl QuorumTracker {
     /// Records that `node_id` has stored the members in the frame at `lsn` of this epoch.
     pub fn record_stored_members(&self, node_id: NodeId, lsn: Lsn) {
         self.with_progress(|progress| progress.record_stored_members(node_id, lsn));
+    }
+
+    /// Records that `participant` was in no later term when it answered a request sent at `sent_at`.
+    pub fn record_answer(&self, now: Duration, participant: Participant, sent_at: Duration) {
+        self.with_progress(|progress| {
+            if progress.logged.membership.has_vote(participant.0) {
+                (progress.answers).insert(participant.0, (participant, sent_at.into()));
+                self.advance_quorum(now, progress);
+            }
+        });
     }
 
     /// Forgets the follower whose connection `sender_id` has ended.
@@ -310,7 +323,11 @@ impl QuorumTracker {
         let logged = progress.logged.clone();
         let membership = &logged.membership;
         let has_quorum = |participants: &[Participant]| is_quorum(membership, participants);
-        let times = self.list_values(progress, now.into(), |report| report.heartbeat_time);
+        let mut times = self.list_values(progress, now.into(), |report| report.heartbeat_time);
+        // A synchronous primary is confirmed only by voters with which it can also commit.
+        if !membership.is_synchronous() {
+            times.extend(progress.answers.values());
+        }
         progress.confirmed_at = (progress.confirmed_at).max(find_reached_value(times, has_quorum));
         if !membership.is_synchronous() && progress.pending_lsn.is_none() {
             return;

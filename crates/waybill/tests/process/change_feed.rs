@@ -297,8 +297,7 @@ fn invalid_cursors_leave_node_serving() {
 fn tail_once_waits_for_a_lagging_follower() {
     let primary = Node::create_primary("");
     let proxy = Proxy::start(&primary.address);
-    // Without a vote, its silence does not make the primary's own state uncertain.
-    let follower = Node::create_follower_on(Disk::create_plain(), &proxy.address, "--no-vote");
+    let follower = Node::create_follower(&proxy.address);
     follower.assert_same_data(&primary);
     proxy.pause();
     let lsn = primary.connect().execute_for_number("COMMIT - PUT t a 0");

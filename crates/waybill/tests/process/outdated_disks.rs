@@ -103,7 +103,8 @@ fn check_all_follower_images(primary_image: Image) {
             if is_primary_running {
                 wait_until("the primary refuses service", || {
                     assert!(!check_read(&primary, &expected));
-                    primary.connect().get_info("wait_reason") == "copied_directory"
+                    let reason = primary.connect().get_info("wait_reason");
+                    ["copied_directory", "voters"].contains(&reason.as_str())
                 });
                 assert_contains(
                     &primary.connect().execute("COMMIT - PUT t a 1 n 3"),

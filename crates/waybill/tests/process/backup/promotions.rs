@@ -266,8 +266,7 @@ fn continuous_backup_waits_for_successor_beside_deposed_primary() {
 fn lagging_follower_is_no_fork() {
     let (repository, primary) = (Repository::create(), Node::create_primary(""));
     let upstream = Proxy::start(&primary.address);
-    // Without a vote, its silence does not make the primary's own state uncertain.
-    let follower = Node::create_follower_on(Disk::create_plain(), &upstream.address, "--no-vote");
+    let follower = Node::create_follower(&upstream.address);
     follower.assert_same_data(&primary);
     upstream.pause();
     primary.connect().put_rows("a/", 1);
