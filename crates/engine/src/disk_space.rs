@@ -107,11 +107,6 @@ impl Database {
         self.disk_space.available_bytes.load(Relaxed)
     }
 
-    /// Returns whether the log has room for a frame that frees no space, such as a membership.
-    pub fn has_log_space(&self) -> bool {
-        self.get_reserve_access() == ReserveAccess::All
-    }
-
     pub(crate) fn get_reserve_access(&self) -> ReserveAccess {
         let written_bytes = self.log.get_written_bytes() + self.pipeline.get_unapplied_bytes();
         if written_bytes < self.disk_space.resolve_written_bytes.load(Relaxed) {

@@ -22,7 +22,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::Notify;
-use waybill_engine::{Clock, Database, LOG_DIRECTORY_NAME, Workers};
+use waybill_engine::{Clock, Database, DiskLevel, LOG_DIRECTORY_NAME, Workers};
 use waybill_vfs::{SharedFileSystem, StorageError};
 use waybill_wal::DatabaseId;
 
@@ -36,6 +36,9 @@ use crate::{NodeError, NodeId, NodeOptions, Peer, ProcessId, Role, Unavailable, 
 pub(crate) use shared::Phase;
 use shared::{Access, Shared};
 use streams::Streams;
+
+/// The free disk space that suffices for the largest membership frame.
+const MEMBERSHIP_SPACE_BYTES: u64 = 64 << 10;
 
 /// Who runs the stages of a node's database.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -267,13 +270,27 @@ impl NodeState {
             return Ok(());
         };
         if !matches!(error.get_io_kind(), Some(StorageFull | QuotaExceeded))
-            || *reserve_use_count == MAX_RESERVE_USE_COUNT
-            || shrink_reserve_file(file_system, directory).is_err()
+            || !self.use_reserve(reserve_use_count)
         {
             return Err(error);
         }
-        *reserve_use_count += 1;
         record.write(file_system, directory)
+    }
+
+    /// Returns whether the log of `database` has room for a membership, if necessary from the reserve
+    /// file. A failed write of the log would end the process.
+    pub(crate) fn make_log_space(&self, database: &Database) -> bool {
+        database.get_disk_level() < DiskLevel::Critical
+            || database.get_available_disk_bytes() >= MEMBERSHIP_SPACE_BYTES
+            || self.use_reserve(&mut self.node_file.lock().reserve_use_count)
+    }
+
+    /// Frees a part of the reserve file, and returns whether that was possible.
+    fn use_reserve(&self, use_count: &mut u64) -> bool {
+        let has_freed = *use_count < MAX_RESERVE_USE_COUNT
+            && shrink_reserve_file(&*self.file_system, &self.options.data_directory).is_ok();
+        *use_count += u64::from(has_freed);
+        has_freed
     }
 
     /// As `update_record`, for a change that must not stop a node whose disk is full.

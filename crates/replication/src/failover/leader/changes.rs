@@ -40,21 +40,20 @@ impl Leader {
         if self.handover.is_paused() || self.node.get_shared().get_halt().is_some() {
             return false;
         }
-        // A failed write of the log would end the process. A start has released the reserve file.
-        if !self.database.has_log_space() && self.configured_count.is_none() {
-            self.refuse_queued_command("the primary's disk is full; free space first");
-            return false;
-        }
         let pending_lsn = self.tracker.get_pending_lsn();
-        let mut next = current.clone();
+        let (mut next, configured_count) = (current.clone(), self.configured_count);
         if pending_lsn.is_none() && next.previous.take().is_none() {
             if self.execute_queued_command(now, &applicants, lost_ids) {
                 return false;
             }
             next = self.plan_change(now, current, lost_ids).unwrap_or(next);
         }
-        if self.tracker.may_append() {
-            self.log_membership(now, next, &applicants, lost_ids);
+        if self.tracker.may_append()
+            && self
+                .log_membership(now, next, &applicants, lost_ids)
+                .is_none()
+        {
+            self.configured_count = configured_count;
         }
         let needs_promotion = self.needs_forced_promotion(now, lost_ids);
         if needs_promotion {
@@ -131,14 +130,14 @@ impl Leader {
     }
 
     /// Logs `next` with the followers that it must name, unless it is the current membership. Returns
-    /// the LSN of the frame that holds it.
+    /// the LSN of the frame that holds it, or `None` if the disk is full.
     pub(super) fn log_membership(
         &mut self,
         now: Duration,
         mut next: Membership,
         applicants: &[Peer],
         lost_ids: &[NodeId],
-    ) -> Lsn {
+    ) -> Option<Lsn> {
         let current = self.get_membership();
         next.followers = self.choose_followers(now, &next, applicants, lost_ids);
         for &node_id in lost_ids {
@@ -147,7 +146,10 @@ impl Leader {
             }
         }
         if next == current.membership {
-            return current.lsn;
+            return Some(current.lsn);
+        }
+        if !self.node.make_log_space(&self.database) {
+            return None;
         }
         let changes_quorums = next.previous != current.membership.previous
             || !has_same_quorums(&current.membership.current, &next.current);
@@ -168,7 +170,7 @@ impl Leader {
             self.node
                 .try_update_record(|record| record.members = members);
         }
-        logged.lsn
+        Some(logged.lsn)
     }
 
     /// Returns whether the members that are not declared lost are all present, suffice for a forced

@@ -140,7 +140,11 @@ impl Leader {
             lost_ids,
         ) {
             Ok(next) => {
-                let lsn = self.log_membership(now, next, applicants, lost_ids);
+                let Some(lsn) = self.log_membership(now, next, applicants, lost_ids) else {
+                    let reason = "the primary's disk has no space to log the change".to_owned();
+                    drop(queued.reply.send(Err(AdminError::Refused(reason))));
+                    return false;
+                };
                 let change = self.create_change(lsn);
                 self.pending_reply = Some(PendingReply::new(now, change, queued.reply, is_removal));
                 return true;
@@ -150,16 +154,6 @@ impl Leader {
             Err(reason) => drop(queued.reply.send(Err(AdminError::Refused(reason)))),
         }
         false
-    }
-
-    pub(super) fn refuse_queued_command(&mut self, reason: &str) {
-        if let Some(queued) = self.queued_command.take() {
-            drop(
-                queued
-                    .reply
-                    .send(Err(AdminError::Refused(reason.to_owned()))),
-            );
-        }
     }
 
     /// Returns the reply to the declaration of a loss, which the forced promotion sends instead.
