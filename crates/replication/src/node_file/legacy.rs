@@ -1,4 +1,4 @@
-//! Reads the node files of format versions 1, 2 and 4, and converts their state.
+//! Reads the node files of format versions 1 to 4, and converts their state.
 
 use serde::Deserialize;
 use waybill_wal::Lsn;
@@ -25,7 +25,7 @@ struct Version1 {
     primary: Option<Peer>,
 }
 
-/// The fields of format version 2, with which version 4 starts.
+/// The fields of format version 2, with which versions 3 and 4 start.
 #[derive(Deserialize)]
 struct Version2 {
     node_id: NodeId,
@@ -74,10 +74,10 @@ pub fn decode_record(version: u32, bytes: &[u8]) -> postcard::Result<(u128, Node
     }
     let ((identity, stored), rest): ((u128, Version2), _) = postcard::take_from_bytes(bytes)?;
     let mut record = stored.convert();
-    if version == 4 {
+    if version >= 3 {
         // The voters before a pending change of an asynchronous primary may have promoted a node.
-        let ((term, voter_sets), is_trusted_copy): ((u64, Vec<Vec<Peer>>), bool) =
-            postcard::from_bytes(rest)?;
+        let ((term, voter_sets), rest): ((u64, Vec<Vec<Peer>>), _) = postcard::take_from_bytes(rest)?;
+        let is_trusted_copy = version == 4 && postcard::from_bytes(rest)?;
         if let Some((_, earlier_sets)) = voter_sets.split_last().filter(|_| term == record.term) {
             (earlier_sets.iter().flatten()).for_each(|peer| record.add_required_peer(peer));
         }

@@ -182,7 +182,7 @@ impl NodeRecord {
         let path = directory.join(NODE_FILE_NAME);
         let decoded = match FORMAT.read_file(file_system, &path) {
             Err(StorageError::UnsupportedFormat {
-                version: version @ (1 | 2 | 4),
+                version: version @ 1..=4,
                 ..
             }) => {
                 let bytes = SealedFormat { version, ..FORMAT }.read_file(file_system, &path)?;

@@ -2,7 +2,7 @@
 //! own, and each answer is the whole state of the answering node.
 
 use serde::{Deserialize, Serialize};
-use waybill_engine::{Epoch, NodeId, Peer, ProcessId, is_same_generation};
+use waybill_engine::{Epoch, NodeId, Peer, ProcessId};
 use waybill_wal::Lsn;
 
 use super::{EpochIdentity, find_epoch_end};
@@ -87,12 +87,10 @@ pub struct CommittedFrame {
 
 impl CommittedFrame {
     /// Returns whether the log with `epochs`, which ends at `last_lsn`, lacks this frame, although no
-    /// forced promotion has given it up. The last one that accepted a loss has `accepted_loss_term`.
+    /// promotion has accepted its loss. The last one that accepted a loss has `accepted_loss_term`.
     pub fn is_lost_in(self, epochs: &[Epoch], last_lsn: Lsn, accepted_loss_term: u64) -> bool {
         let end_lsn = find_epoch_end(epochs, Some(self.epoch.id));
-        let log_term = epochs.last().map_or(0, |epoch| epoch.term);
         end_lsn.is_none_or(|end_lsn| end_lsn.min(last_lsn) < self.lsn)
-            && is_same_generation(self.epoch.term, log_term)
             && accepted_loss_term <= self.epoch.term
     }
 }

@@ -15,7 +15,7 @@ const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixt
 /// The state at LSN 24, at which the history of version 1 ends and that of version 2 continues.
 const COMMON_DIGEST: &str = "d7483b438ecbd3d156fbd2665b0721dc";
 const FORMAT_2_DIGEST: &str = "902e1664d579a0600f1c0beb4dd9252d";
-/// The peers that the directories of versions 2 and 4 remember. All have the same history.
+/// The peers that the directories of versions 2 to 4 remember. All have the same history.
 const FORMAT_2_ADDRESSES: [&str; 2] = ["127.0.2.2:7790", "127.0.2.2:7791"];
 
 /// Returns a directory that holds `data` and `backup`, and from version 2 on `follower`.
@@ -159,10 +159,11 @@ fn assert_final_state_of_format_2(node: &Node) {
 }
 
 #[test]
-fn data_directories_of_formats_2_and_4_keep_their_term_and_resume_replication() {
+fn data_directories_of_formats_2_to_4_keep_their_term_and_resume_replication() {
     // The nodes find silent peers there. If a bind fails, a concurrent run of this test provides one.
     let _listeners = FORMAT_2_ADDRESSES.map(TcpListener::bind);
     assert_directories_resume_replication(2);
+    assert_directories_resume_replication(3);
     // Only its node file has version 4. Its log and its backup have version 3.
     assert_directories_resume_replication(4);
 }
@@ -187,8 +188,7 @@ fn assert_directories_resume_replication(version: u32) {
 
 #[test]
 fn backups_of_formats_2_and_3_restore_to_their_end_and_to_an_earlier_term() {
-    // The backup in archive 4 has version 3.
-    for version in [2, 4] {
+    for version in [2, 3] {
         assert_final_state_of_format_2(&restore_backup(version, ""));
         assert_common_state(&restore_backup(version, "--lsn 24"));
     }
