@@ -5,13 +5,14 @@
 //! have seen it, in a reply of the primary or in a read on any node.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use waybill_engine::{Epoch, is_same_generation};
 use waybill_replication::{NodeState, NodeStatus};
 use waybill_wal::{DatabaseId, Lsn};
 
-use crate::NodeIndex;
+use crate::{NodeDriver, NodeIndex};
 
 /// A property of all histories in which at most one node has an old or second directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +31,9 @@ pub enum Invariant {
     /// A node that reports a lag has applied all that was acknowledged longer ago than that. Only a
     /// promotion without a majority, or a clock that stops, can break this.
     FreshRead,
+    /// A `READ LATEST` sees all that was acknowledged before it started. Only a promotion without a
+    /// majority can break this.
+    LatestRead,
 }
 
 /// A history without an [`Invariant`].
@@ -63,6 +67,17 @@ struct EpochRecord {
     has_accepted_writes: bool,
 }
 
+/// A `READ LATEST` that has not been answered.
+struct LatestRead {
+    node: Weak<NodeState>,
+    /// On the clock of `node`.
+    requested_at: Duration,
+    /// The last commit that was acknowledged before the request.
+    required: LogEnd,
+    /// The LSN for which the read waits, once the node has named it.
+    lsn: Option<Lsn>,
+}
+
 /// The history of one database.
 #[derive(Default)]
 struct EpochTree {
@@ -73,6 +88,8 @@ struct EpochTree {
     machines: BTreeMap<NodeIndex, (u64, LogEnd)>,
     /// Each time at which a primary had acknowledged a commit beyond all earlier ones.
     acknowledgements: Vec<(Duration, LogEnd)>,
+    latest_reads: BTreeMap<NodeIndex, LatestRead>,
+    answered_read_count: u64,
     /// The first violation of each invariant.
     violations: BTreeMap<Invariant, String>,
 }
@@ -114,7 +131,37 @@ impl History {
             }
             let applied = tree.find_log_end(&epochs, database.get_applied_lsn());
             tree.check_lag(now, index, applied.unwrap_or(end), status.lag);
+            tree.poll_latest_read(index, node, &epochs, database.get_applied_lsn());
+        } else {
+            tree.latest_reads.remove(&index);
         }
+    }
+
+    /// Starts a `READ LATEST` on the machine at `index`, unless one is pending there or the node
+    /// serves no reads. [`Self::record_node`] advances and checks it.
+    pub fn start_latest_read(&mut self, index: NodeIndex, driver: &NodeDriver) {
+        if driver.node.get_readable().is_ok()
+            && let Some(DatabaseId(id)) = driver.get_status().database_id
+            && let Some(tree) = self.0.get_mut(&id)
+            && let Some(&(_, required)) = tree.acknowledgements.last()
+        {
+            (tree.latest_reads.entry(index)).or_insert_with(|| LatestRead {
+                node: Arc::downgrade(&driver.node),
+                requested_at: driver.get_time(),
+                required,
+                lsn: None,
+            });
+        }
+    }
+
+    /// Returns whether a read of [`Self::start_latest_read`] is pending on the machine at `index`.
+    pub fn has_pending_read(&self, index: NodeIndex) -> bool {
+        (self.0.values()).any(|tree| tree.latest_reads.contains_key(&index))
+    }
+
+    /// Returns how many reads of [`Self::start_latest_read`] were answered.
+    pub fn count_answered_reads(&self) -> u64 {
+        self.0.values().map(|tree| tree.answered_read_count).sum()
     }
 
     /// Returns the number of forced promotions that have logged an epoch frame.
@@ -244,6 +291,33 @@ impl EpochTree {
                 now - time
             );
             self.add_violation(Invariant::FreshRead, detail);
+        }
+    }
+
+    fn poll_latest_read(
+        &mut self,
+        index: NodeIndex,
+        node: &NodeState,
+        epochs: &[Epoch],
+        applied_lsn: Lsn,
+    ) {
+        let read = self.latest_reads.remove(&index);
+        let Some(mut read) = read.filter(|read| std::ptr::eq(read.node.as_ptr(), node)) else {
+            return;
+        };
+        read.lsn = (read.lsn).or_else(|| node.poll_latest_lsn(read.requested_at));
+        let Some(lsn) = read.lsn.filter(|&lsn| lsn <= applied_lsn) else {
+            self.latest_reads.insert(index, read);
+            return;
+        };
+        self.answered_read_count += 1;
+        let rank = (self.find_log_end(epochs, lsn)).map(|end| self.get_rank(end));
+        let required_rank = self.get_rank(read.required);
+        if rank < Some(required_rank) {
+            let detail = format!(
+                "node {index} answers at term and LSN {rank:?}, but {required_rank:?} was acknowledged before"
+            );
+            self.add_violation(Invariant::LatestRead, detail);
         }
     }
 

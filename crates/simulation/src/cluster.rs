@@ -182,14 +182,24 @@ impl Cluster {
         Ok(())
     }
 
-    /// As [`Self::check_liveness`], and checks that all lost voters are replaced and no node waits.
+    /// As [`Self::check_liveness`], and checks that all lost voters are replaced, and that no node
+    /// and no read waits.
     pub fn check_recovery(&mut self) -> Result {
         self.check_liveness()?;
         self.remove_surplus_voter()?;
         self.run_without_load_until("the cluster has all of its voters", |cluster| {
             let statuses = cluster.machines.iter().filter_map(Machine::get_status);
             cluster.has_all_voters() && { statuses }.all(|status| status.wait.is_none())
-        })
+        })?;
+        let has_pending_read = |cluster: &Self| {
+            (0..cluster.machines.len()).any(|index| cluster.world.history.has_pending_read(index))
+        };
+        let has_latest_reads = std::mem::take(&mut self.world.settings.has_latest_reads);
+        self.run_without_load_until("each READ LATEST is answered", |it| !has_pending_read(it))?;
+        self.world.settings.has_latest_reads = has_latest_reads;
+        let read_count = self.world.history.count_answered_reads();
+        self.world.report.counters.add("latest reads", read_count);
+        Ok(())
     }
 
     /// Returns the summary of the run so far.

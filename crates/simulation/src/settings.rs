@@ -63,6 +63,8 @@ pub struct Settings {
     pub targets_transitions: bool,
     /// Whether scenarios with an old, cloned or emptied disk alternate with the random faults.
     pub has_old_disks: bool,
+    /// Whether each node gets `READ LATEST` requests, which add heartbeats.
+    pub has_latest_reads: bool,
     /// Whether the requests are mostly updates, merging imports and expiries of one table.
     pub targets_operands: bool,
     /// Whether each event is printed to standard output.
@@ -125,6 +127,7 @@ impl Settings {
             fault_count: 40,
             targets_transitions: false,
             has_old_disks: false,
+            has_latest_reads: seed % 3 == 0,
             targets_operands: false,
             prints_trace: false,
         };

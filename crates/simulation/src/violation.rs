@@ -58,7 +58,7 @@ impl From<InvariantViolation> for Violation {
         let check = match invariant {
             Invariant::SinglePrimary => Check::SinglePrimary,
             Invariant::NoLoss | Invariant::NoUnshippedLoss => Check::NoLoss,
-            Invariant::FreshRead => Check::Freshness,
+            Invariant::FreshRead | Invariant::LatestRead => Check::Freshness,
             Invariant::UniqueLsn => Check::UniqueLsn,
             Invariant::ForcedLoss => Check::ForcedLoss,
         };

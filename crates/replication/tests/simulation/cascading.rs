@@ -161,7 +161,7 @@ fn restarted_leaf_serves_while_too_few_voters_bound_the_lag_of_its_primary() {
 }
 
 #[test]
-fn member_without_a_database_catches_up_through_its_emptied_relay() {
+fn member_without_a_database_records_its_emptied_relay() {
     let mut cluster = Cluster::new();
     let relay = cluster.add_follower(PRIMARY);
     let leaf = cluster.start_follower(relay);
@@ -176,6 +176,5 @@ fn member_without_a_database_catches_up_through_its_emptied_relay() {
     );
     cluster.restart_node(relay, Some(FaultFileSystem::with_seed(7)));
     cluster.machines[leaf].link.bytes_per_tick = None;
-    cluster.declare_predecessor_lost(PRIMARY, relay);
     cluster.wait_for_convergence(leaf);
 }

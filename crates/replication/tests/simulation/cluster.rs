@@ -34,7 +34,7 @@ pub struct Cluster {
     pub machines: Vec<Machine>,
     time: VirtualTime,
     network: Network,
-    history: History,
+    pub history: History,
     /// The invariants that the faults of the test can break undetectably.
     permitted_violations: Vec<Invariant>,
     start_count: u64,
@@ -172,6 +172,16 @@ impl Cluster {
     /// Declares that no node can detect the faults of the test, so that they may break `invariants`.
     pub fn permit_violations(&mut self, invariants: &[Invariant]) {
         self.permitted_violations.extend(invariants);
+    }
+
+    /// Starts a `READ LATEST` on each node that serves reads. The history checks the answers.
+    pub fn start_latest_reads(&mut self) {
+        self.record_nodes();
+        for (index, machine) in self.machines.iter().enumerate() {
+            if let Some(process) = &machine.process {
+                self.history.start_latest_read(index, process);
+            }
+        }
     }
 
     fn record_nodes(&mut self) {

@@ -111,8 +111,10 @@ impl Run {
         // Short times end in the middle of an election or a change.
         let tick_count = [1, 2, 3, 4, 6, 10, 30, 100, 300, 600].choose(&mut self.random);
         for tick_index in 0..*tick_count.unwrap() {
-            if tick_index % 20 == 0 {
-                self.commit_rows();
+            match tick_index % 20 {
+                0 => self.commit_rows(),
+                3 => self.cluster.start_latest_reads(),
+                _ => {}
             }
             self.cluster.run_tick();
             self.was_asynchronous |= self.has_asynchronous_log();
@@ -238,9 +240,10 @@ impl Run {
         let is_primary = |&index: &usize| cluster.get_node(index).get_writable().is_ok();
         (indexes.clone().find(is_primary)).is_some_and(|primary| {
             cluster.get_status(primary).wait.is_none()
-                && indexes
-                    .clone()
-                    .all(|index| has_same_data(cluster, index, primary))
+                && indexes.clone().all(|index| {
+                    has_same_data(cluster, index, primary)
+                        && !cluster.history.has_pending_read(index)
+                })
         })
     }
 
@@ -286,7 +289,7 @@ fn check_seed(seed: u64, disk_faults: DiskFaults) {
     }
     run.recover_cluster();
     if run.has_split_override {
-        run.cluster.permit_violations(&[Invariant::FreshRead]);
+        (run.cluster).permit_violations(&[Invariant::FreshRead, Invariant::LatestRead]);
     }
     if run.was_asynchronous && disk_faults != DiskFaults::Overrides {
         run.cluster.permit_violations(&[Invariant::NoUnshippedLoss]);

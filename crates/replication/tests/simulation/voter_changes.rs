@@ -178,8 +178,8 @@ fn replacement_of_a_voter_makes_no_majority_without_the_earlier_ones() {
 }
 
 /// Promotes the first spare, or a new node, with the vote of `ABSENT_VOTER`, which the primary then
-/// declares lost. Only `connected_spares` still reach the primary.
-fn assert_deposed_primary_has_lag(connected_spares: &[usize], is_successor_known: bool) {
+/// declares lost. Only `connected_spares` still reach the primary. Returns the lag of that.
+fn get_lag_of_deposed_primary(connected_spares: &[usize], is_successor_known: bool) -> Duration {
     let mut cluster = create_partitioned_cluster();
     cluster.set_reachable(ABSENT_VOTER, true);
     cluster.run_for(SETTLING_TIME);
@@ -205,32 +205,28 @@ fn assert_deposed_primary_has_lag(connected_spares: &[usize], is_successor_known
     cluster.declare_lost(PRIMARY, ABSENT_VOTER);
     cluster.run_for(SETTLING_TIME);
     assert_eq!(cluster.get_status(PRIMARY).role, Role::Primary);
-    let lag = cluster.get_status(PRIMARY).lag;
-    assert!(
-        lag > SETTLING_TIME,
-        "a deposed primary has a lag of {lag:?}"
-    );
+    cluster.get_status(PRIMARY).lag
 }
 
 #[test]
 fn loss_of_the_only_voting_follower_hides_no_promotion_from_an_isolated_primary() {
-    assert_deposed_primary_has_lag(&[], true);
+    assert!(get_lag_of_deposed_primary(&[], true) > SETTLING_TIME);
 }
 
 #[test]
 fn loss_of_the_only_voting_follower_hides_no_promotion_from_a_primary_with_a_follower() {
-    assert_deposed_primary_has_lag(&[SPARES[1]], true);
+    assert!(get_lag_of_deposed_primary(&[SPARES[1]], true) > SETTLING_TIME);
 }
 
-/// See `journal/bug-lost-only-voter-ends-lease.md`.
+/// A limit in `docs/failover.md`. `journal/bug-lost-only-voter-ends-lease.md` shows that no protocol
+/// can detect it.
 #[test]
-#[should_panic(expected = "a deposed primary has a lag of 0ns")]
-fn loss_of_the_only_voting_follower_hides_no_promotion_of_an_unknown_node() {
-    assert_deposed_primary_has_lag(&SPARES, false);
+fn loss_of_the_only_voting_follower_hides_the_promotion_of_an_unknown_node() {
+    assert!(get_lag_of_deposed_primary(&SPARES, false) < SETTLING_TIME);
 }
 
 #[test]
-fn lease_beside_a_streaming_follower_waits_only_until_a_dropped_one_returns_or_is_lost() {
+fn lag_bound_beside_a_streaming_follower_waits_only_until_a_dropped_one_returns_or_is_lost() {
     for is_lost in [false, true] {
         let mut cluster = create_partitioned_cluster();
         cluster.crash_node(SPARES[0]);
@@ -249,7 +245,7 @@ fn lease_beside_a_streaming_follower_waits_only_until_a_dropped_one_returns_or_i
 }
 
 #[test]
-fn lease_waits_for_a_silent_leaf_that_its_relay_still_reports() {
+fn lag_bound_waits_for_a_silent_leaf_that_its_relay_still_reports() {
     let mut cluster = create_partitioned_cluster();
     let leaf = cluster.add_follower(SPARES[0]);
     cluster.run_for(SETTLING_TIME);
@@ -290,7 +286,7 @@ fn switchover_and_rise_of_k_wait_for_a_possible_successor() {
 }
 
 #[test]
-fn lease_waits_for_no_follower_that_was_dropped_while_the_lost_voter_answered() {
+fn lag_bound_waits_for_no_follower_that_was_dropped_while_the_lost_voter_answered() {
     let (mut cluster, spare) = create_cluster_with_spare();
     for index in [spare, ABSENT_VOTER] {
         cluster.crash_node(index);
@@ -301,7 +297,7 @@ fn lease_waits_for_no_follower_that_was_dropped_while_the_lost_voter_answered() 
 }
 
 #[test]
-fn lease_without_voting_followers_waits_only_until_the_others_return_or_are_lost() {
+fn lag_bound_without_voting_followers_waits_only_until_the_others_return_or_are_lost() {
     let mut cluster = create_cluster(1, 0);
     cluster.crash_node(ABSENT_VOTER);
     cluster.run_for(SETTLING_TIME);

@@ -367,6 +367,9 @@ impl Machine {
                     let status = process.driver.get_status();
                     let now = world.get_time();
                     world.history.record_node(now, self.index, node, &status);
+                    if world.settings.has_latest_reads && world.choose_one_in(20) {
+                        (world.history).start_latest_read(self.index, &process.driver);
+                    }
                     if let Some(violation) = world.history.list_violations().next() {
                         return Err(violation.into());
                     }
