@@ -3,7 +3,7 @@
 use std::fmt;
 
 use crate::limits::MAX_COMMIT_ID_BYTES;
-use crate::schema_command::classify_schema_command;
+use crate::schema_command::find_schema_syntax;
 use crate::{
     Arguments, Error, ErrorCode, FeedRequest, ProtocolVersion, Quoted, ReadOptions, SchemaCommand,
 };
@@ -63,6 +63,9 @@ pub enum Command<'a> {
         table: Option<&'a [u8]>,
     },
     ListTableSizes,
+    ListIndexes {
+        table: Option<&'a [u8]>,
+    },
     BeginImport,
     AddImportPart {
         import_id: u64,
@@ -177,6 +180,9 @@ impl<'a> Command<'a> {
             CommandKind::ListTables => Self::ListTables {
                 table: arguments.next(),
             },
+            CommandKind::ListIndexes => Self::ListIndexes {
+                table: arguments.next(),
+            },
             CommandKind::ListTableSizes => Self::ListTableSizes,
             CommandKind::BeginImport => Self::BeginImport,
             CommandKind::AbortImport => Self::AbortImport {
@@ -273,6 +279,7 @@ impl<'a> Arguments<'a> {
             b"IMPORT.PART" => CommandKind::AddImportPart,
             b"COMMIT.RESOLVE" => CommandKind::ResolveCommit,
             b"TABLE.LIST" => CommandKind::ListTables,
+            b"INDEX.LIST" => CommandKind::ListIndexes,
             b"TABLE.STATS" => CommandKind::ListTableSizes,
             b"IMPORT.BEGIN" => CommandKind::BeginImport,
             b"IMPORT.ABORT" => CommandKind::AbortImport,
@@ -300,9 +307,9 @@ impl<'a> Arguments<'a> {
             b"CLUSTER.SYNC" => CommandKind::SetSyncFollowers,
             b"REPLICATE" => CommandKind::Replicate,
             b"CLIENT" => self.take_client_subcommand()?,
-            name if let Some(kind) = classify_schema_command(name) => {
+            _ if let Some(syntax) = find_schema_syntax(name.original) => {
                 *self = request;
-                kind
+                syntax.kind
             }
             b"WATCH" => {
                 return Err(Error::invalid(

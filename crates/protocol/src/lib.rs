@@ -8,6 +8,7 @@ mod error;
 mod expiry;
 mod feed;
 mod find;
+mod index;
 pub mod limits;
 mod operation;
 mod query;
@@ -25,7 +26,10 @@ pub use error::{Error, ErrorCode, Quoted};
 pub use expiry::ExpiryBound;
 pub use feed::{FeedCursor, FeedRequest};
 pub use find::Find;
-pub use operation::{Assignments, Comparison, Condition, ExpectedVersion, Operation, RowAction};
+pub use index::IndexDefinition;
+pub use operation::{
+    Assignments, Comparison, Condition, ExpectedColumns, ExpectedVersion, Operation, RowAction,
+};
 pub use query::{KeyRange, Query, ReadOptions};
 pub use reply::{ProtocolVersion, ReplyWriter, UnsizedArray};
 pub use request::{FramingError, Parsed, RequestParser, encode_command, encode_request};

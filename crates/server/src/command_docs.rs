@@ -13,6 +13,14 @@ const COMMANDS: &[(&str, &str)] = &[
         "table column type: adds a nullable column",
     ),
     (
+        "table.renamecolumn",
+        "id [AFTER lsn] [VERSION lsn] table column new_name: renames a column",
+    ),
+    (
+        "table.dropcolumn",
+        "id [AFTER lsn] [VERSION lsn] table column: drops a column with its values",
+    ),
+    (
         "table.setlog",
         "table ROWS|CHANGES: sets what the log and the feed hold for an update",
     ),
@@ -32,6 +40,12 @@ const COMMANDS: &[(&str, &str)] = &[
         "table.list",
         "[table]: lists the tables, or that one, and their columns",
     ),
+    (
+        "index.create",
+        "id table index n column ... [UNIQUE]: creates an index, which builds in the background",
+    ),
+    ("index.drop", "id table index: drops an index"),
+    ("index.list", "[table]: lists the indexes and their states"),
     (
         "commit",
         "id [AFTER lsn] operation ...: applies the operations atomically and returns the commit LSN",

@@ -23,6 +23,8 @@ pub fn list_info_fields(
     health: &Health,
 ) -> Vec<(String, String)> {
     let mut fields = vec![("version".to_owned(), env!("CARGO_PKG_VERSION").to_owned())];
+    let cluster_name = context.options.cluster_name.clone().unwrap_or_default();
+    fields.push(("cluster_name".to_owned(), cluster_name));
     fields.extend(status.get_info_fields());
     fields.push((
         "health".to_owned(),
@@ -58,17 +60,21 @@ pub fn list_info_fields(
             ("backup_lsn", status.lsn),
             ("backup_age_s", (status.age + time.elapsed()).as_secs()),
             ("backup_gap_lsn", status.gap_lsn.unwrap_or(0)),
+            ("backup_lease", status.lease_generation.unwrap_or(0)),
+            ("backup_report_ms", time.elapsed().as_millis() as u64),
         ]
         .into_iter()
         .chain(interval.map(|seconds| ("backup_interval_s", seconds)))
     });
-    let certificate_field = context.get_security().certificate_validity.map(|validity| {
-        let unix_time = validity.end_time.duration_since(SystemTime::UNIX_EPOCH);
-        (
-            "certificate_expiry_time",
-            unix_time.unwrap_or_default().as_secs(),
-        )
-    });
+    let certificate_field = (context.get_security().certificate.as_ref())
+        .and_then(|certificate| certificate.get_expiry_time())
+        .map(|time| {
+            let unix_time = time.duration_since(SystemTime::UNIX_EPOCH);
+            (
+                "certificate_expiry_time",
+                unix_time.unwrap_or_default().as_secs(),
+            )
+        });
     let database = context.node.get_database();
     let database_fields = list_database_fields(database.as_deref());
     fields.extend(

@@ -10,7 +10,7 @@ use waybill_replication::State;
 
 use crate::lost_nodes::MemberAges;
 use crate::node::Machine;
-use crate::reads::check_whole_view;
+use crate::reads::{are_indexes_settled, check_whole_view};
 use crate::violation::{ensure, violation};
 use crate::waits::{Declarations, Waits};
 use crate::workload::{Client, Importer};
@@ -154,6 +154,7 @@ impl Cluster {
                         && cluster.get_database(index).is_some_and(|database| {
                             database.get_appended_position() == last
                                 && database.get_applied_lsn() == last.lsn
+                                && are_indexes_settled(&database.get_view())
                         })
                 })
         })

@@ -45,7 +45,7 @@ pub struct Primary {
 }
 
 /// A submitted command.
-pub struct Pending(PendingOutcomes);
+pub struct Pending(pub PendingOutcomes);
 
 impl Pending {
     /// Returns the reply as text, or `None` if it is still withheld.
@@ -236,7 +236,7 @@ impl Primary {
             ScanOptions::ALL,
             IoMode::Blocking,
             |key, version, row| {
-                let values = decode_row(row).map(|(_, value)| match value {
+                let values = table.decode_row(row).map(|(_, _, value)| match value {
                     Value::Integer(integer) => integer.to_string(),
                     Value::Bytes(bytes) => bytes.escape_ascii().to_string(),
                 });

@@ -568,44 +568,100 @@ fn mergeable_values_do_not_count_toward_the_row_limit() {
     encode(&COLUMNS, file.as_bytes(), "").unwrap();
 }
 
+/// Each is, byte for byte, a right file with these rows. `docs/import-export.md` states the limits.
 #[test]
-#[should_panic(expected = "the truncated input is accepted")]
-fn refuses_input_that_is_cut_between_rows() {
-    let file = "key,scan_count,city\na,1,x\nb,2,y\n";
-    let prefix = file.strip_suffix("b,2,y\n").unwrap();
-    encode(&COLUMNS, prefix.as_bytes(), "").expect_err("the truncated input is accepted");
+fn malformed_input_that_is_also_valid_imports_as_written() {
+    let cases: [(_, &[[&str; 3]]); _] = [
+        // Cut between two rows.
+        ("key,name,note\na,x,y\n", &[["a", "x", "y"]]),
+        // An unquoted delimiter in every row, or below a header that ends with a delimiter.
+        (
+            "key,name,note\na,Roth, Eva,\nb,Visser, Ada,\n",
+            &[["a", "Roth", " Eva"], ["b", "Visser", " Ada"]],
+        ),
+        (
+            "key,name,note,\na,Roth,x,\nb,Visser, Ada,\n",
+            &[["a", "Roth", "x"], ["b", "Visser", " Ada"]],
+        ),
+        // Stray quotes.
+        (
+            "key,name,note\na,1,\"Fragile\nb,2,x\nc,3,this side up\"\n",
+            &[["a", "1", "Fragile\nb,2,x\nc,3,this side up"]],
+        ),
+        // Keys that a spreadsheet has changed or added.
+        (
+            "key,name,note\n1.23457E17,x,y\n123.0,x,y\n=\"00123\",x,y\nAMS Total,x,y\n",
+            &["1.23457E17", "123.0", "=\"00123\"", "AMS Total"].map(|key| [key, "x", "y"]),
+        ),
+    ];
+    for (file, rows) in cases {
+        let mut expected = Transaction::new();
+        for &[key, name, note] in rows {
+            expected.put("t", key, &[("name", name.into()), ("note", note.into())]);
+        }
+        let result = encode(&[("name", Text), ("note", Text)], file.as_bytes(), "");
+        assert_eq!(result, Ok(expected), "{file}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "the shifted row is accepted")]
-fn refuses_an_unquoted_delimiter_in_every_row() {
-    let file = b"key,name,note\na,Roth, Eva,\nb,Visser, Ada,\n";
-    encode(&[("name", Text), ("note", Text)], file, "").expect_err("the shifted row is accepted");
+fn reads_a_text_dump_of_postgresql_only_with_its_option() {
+    let columns = [("s", Text), ("b", Bytes), ("n", Int)];
+    let cases = [
+        (r"Unit 4\nMain St\t1", "Unit 4\nMain St\t1"),
+        (r"Dock 2\\B", r"Dock 2\B"),
+        (r"\\N", r"\N"),
+        (r#""a"\r"#, "\"a\"\r"),
+        (r"\303\xa9\q\x", "éqx"),
+        ("'=1", "'=1"),
+        ("", ""),
+    ];
+    for (cell, text) in cases {
+        let file = format!("key\ts\tb\tn\nSUM\t{cell}\t\\\\x00ff\t\\N\n\\.\n");
+        let mut expected = Transaction::new();
+        expected.put(
+            "t",
+            "SUM",
+            &[("s", text.into()), ("b", b"\0\xff"[..].into())],
+        );
+        assert_eq!(
+            encode(&columns, file.as_bytes(), "--escapes postgres"),
+            Ok(expected)
+        );
+    }
+    let message = encode(&columns, b"a\t\\N\t\\N\t1\n", "--escapes postgres").unwrap_err();
+    assert!(message.contains("WITH (HEADER)"), "{message}");
+
+    for (delimiter, cell, flags) in [
+        ("\t", r"\N", ""),
+        (",", r"\N", "--verbatim"),
+        ("\t", r"a\nb", r"--null \N --quoting none --format tsv"),
+        ("|", r"a\\b", ""),
+    ] {
+        let file = format!("key,scan_count,city\na,1,{cell}\n").replace(',', delimiter);
+        let message = encode(&COLUMNS, file.as_bytes(), flags).unwrap_err();
+        assert!(message.starts_with("line 2, column 3 (city)"), "{message}");
+        assert!(message.contains("--escapes postgres"), "{message}");
+        let mut expected = Transaction::new();
+        expected.put("t", "a", &[("scan_count", 1.into()), ("city", cell.into())]);
+        assert_eq!(
+            encode(&COLUMNS, file.as_bytes(), "--escapes none"),
+            Ok(expected)
+        );
+    }
 }
 
 #[test]
-#[should_panic(expected = "the shifted row is accepted")]
-fn refuses_an_unquoted_delimiter_below_a_header_that_ends_with_a_delimiter() {
-    let file = b"key,name,note,\na,Roth,\nb,Visser, Ada,\n";
-    encode(&[("name", Text), ("note", Text)], file, "").expect_err("the shifted row is accepted");
-}
-
-#[test]
-#[should_panic(expected = "three rows are accepted as one")]
-fn refuses_stray_quotes_that_form_valid_csv() {
-    let file = b"key,scan_count,city\na,1,\"Fragile\nb,2,x\nc,3,this side up\"\n";
-    encode(&COLUMNS, file, "").expect_err("three rows are accepted as one");
-}
-
-#[test]
-#[should_panic(expected = "accepted keys")]
-fn refuses_keys_that_a_spreadsheet_has_changed_or_added() {
-    let mut keys = vec!["1.23457E17", "123.0", "=\"00123\"", "AMS Total"];
-    keys.retain(|key| {
-        let mut unchanged = Transaction::new();
-        unchanged.put("t", *key, &[("scan_count", 1.into())]);
-        let file = format!("key,scan_count,city\n{key},1,\n");
-        encode(&COLUMNS, file.as_bytes(), "") == Ok(unchanged)
-    });
-    assert!(keys.is_empty(), "accepted keys: {keys:?}");
+fn keeps_backslashes_that_no_text_dump_has() {
+    for (delimiter, cell, text) in [
+        ("\t", r"C:\Users\new", r"C:\Users\new"),
+        ("\t", r#""C:\new""#, r"C:\new"),
+        (",", r"C:\new", r"C:\new"),
+        (",", r#""\N""#, r"\N"),
+    ] {
+        let file = format!("key,scan_count,city\na,1,{cell}\n").replace(',', delimiter);
+        let mut expected = Transaction::new();
+        expected.put("t", "a", &[("scan_count", 1.into()), ("city", text.into())]);
+        assert_eq!(encode(&COLUMNS, file.as_bytes(), ""), Ok(expected));
+    }
 }
