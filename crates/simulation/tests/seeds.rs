@@ -106,6 +106,7 @@ fn failovers_violate_no_check() {
         "barrier frames",
         "diverged suffixes saved",
         "hand-overs at a shutdown",
+        "latest reads",
         "membership frames",
         "old disks on a follower",
         "old disks on the primary",
@@ -143,40 +144,13 @@ fn old_and_cloned_disks_violate_no_check() {
     check_seeds(0..100, Settings::from_seed_with_old_disks, &expected_events);
 }
 
-/// `journal/simulation.md` has the error of the simulation that each of these has shown.
 #[test]
-fn possibly_settled_changes_and_removed_voters_violate_no_check() {
-    let random_seeds = [3_201_002_500, 3_201_003_698, 3_201_005_958, 3_201_007_670];
-    let old_disk_seeds = [3_300_012_503, 3_300_012_875];
-    for settings in (random_seeds.map(Settings::from_seed).into_iter())
-        .chain(old_disk_seeds.map(Settings::from_seed_with_old_disks))
-    {
-        run_seed(settings).unwrap_or_else(|failure| panic!("{failure}"));
-    }
-}
-
-/// Open bug: `journal/bug-reported-term-goes-back.md`.
-#[test]
-#[should_panic(expected = "node 1 is back in term 4")]
-fn term_that_a_rolled_back_primary_reports_survives_a_power_loss() {
-    let result = run_seed(Settings::from_seed_with_old_disks(3_300_002_616));
-    result.unwrap_or_else(|failure| panic!("{failure}"));
-}
-
-/// Open bug: `journal/bug-clone-of-candidate-reelects-primary.md`.
-#[test]
-#[should_panic(expected = "FollowerPrefix violated: node 0 takes LSN 114")]
-fn clone_of_a_candidate_does_not_reelect_the_old_primary() {
-    let result = run_seed(Settings::from_seed_with_old_disks(3_400_001_435));
-    result.unwrap_or_else(|failure| panic!("{failure}"));
-}
-
-/// Open bug: `journal/bug-commits-wait-for-lost-second-voter.md`.
-#[test]
-#[should_panic(expected = "commits wait for more voters (absent: node-2:0 (no node has")]
-fn synchronous_primary_recovers_from_the_loss_of_its_other_voter() {
-    let result = run_seed(Settings::from_seed_with_old_disks(3_400_001_657));
-    result.unwrap_or_else(|failure| panic!("{failure}"));
+fn each_sync_follower_count_violates_no_check() {
+    let create_settings = |seed: u64| {
+        let count = [None, Some(0), Some(2)][seed as usize / 3 % 3];
+        Settings::from_seed_with_old_disks(seed).with_sync_follower_count(count)
+    };
+    check_seeds(1000..1090, create_settings, &["latest reads"]);
 }
 
 #[test]

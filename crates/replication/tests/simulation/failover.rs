@@ -327,6 +327,7 @@ fn deposed_copy_of_a_primary_does_not_serve_from_a_stale_asynchronous_follower()
 
     cluster.start_node(successor).unwrap();
     cluster.assert_node_waits(successor, WaitReason::Voters, &["0"]);
+    cluster.machines[stale].link.is_silent = false;
     cluster.declare_lost(successor, PRIMARY);
     cluster.wait_for_state(PRIMARY, State::Serving);
     assert!(cluster.get_database(PRIMARY).get_applied_lsn() >= shown_lsn);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use waybill_replication::{AdminCommand, Role, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY};
-use crate::failover::{PROMOTE, create_cluster, has_same_data};
+use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster, has_same_data};
 use crate::support::submit_command;
 
 fn commit_on_writable_nodes(cluster: &Cluster) {
@@ -81,8 +81,12 @@ fn term_that_a_rolled_back_primary_reports_survives_a_power_loss() {
             cluster.restart_node(PRIMARY, None);
             assert!(cluster.get_status(PRIMARY).term >= term);
             cluster.run_for(Duration::from_secs(2));
-            wait_for_same_data(&mut cluster, &[PRIMARY, 1, 2]);
         }
+        if sync_follower_count == 0 {
+            cluster.assert_wait(1, WaitReason::LastPrimary, &["0"]);
+            cluster.run_admin_command(1, FORCE_PROMOTE).unwrap();
+        }
+        wait_for_same_data(&mut cluster, &[PRIMARY, 1, 2]);
     }
 }
 

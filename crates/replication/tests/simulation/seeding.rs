@@ -169,10 +169,11 @@ fn reseed_resumes_across_connection_losses_and_primary_restart() {
         connection_count += 1;
         assert!(connection_count < 12, "the copy makes no progress");
         if connection_count == 2 {
-            cluster.machines[follower].link.bytes_per_tick = Some(10_000);
+            cluster.machines[follower].link.bytes_per_tick = Some(2000);
             cluster.restart_node(PRIMARY, None);
-            cluster.wait_for_state(PRIMARY, State::Serving);
-            assert_eq!(cluster.get_status(follower).state, State::Reseeding);
+            // The rest of the seed takes 7 s on that link.
+            let elapsed = cluster.wait_for_state(PRIMARY, State::Serving);
+            assert!(elapsed < Duration::from_secs(2), "{elapsed:?}");
             cluster.machines[follower].link.bytes_per_tick = None;
         }
         cluster.commit_rows(&format!("between{connection_count}"), 10, 10);

@@ -73,6 +73,8 @@ struct Wait {
     started_at: Duration,
     /// The end of the history at `started_at`.
     last_lsn: Lsn,
+    /// The highest term of any node at `started_at`.
+    term: u64,
     /// The primary that acknowledges alone, if there was one at `started_at`.
     asynchronous_primary: Option<NodeIndex>,
     lost_ids: BTreeSet<NodeId>,
@@ -105,6 +107,11 @@ impl Waits {
             *self = Self::new(now);
             return Ok(());
         };
+        // Followers also report a forced promotion that is slow, and that one may still finish.
+        self.by_kind.retain(|&kind, wait| {
+            kind != WaitKind::RepeatedOverride
+                || !cluster.world.term_starts.contains_key(&wait.term)
+        });
         for (&kind, wait) in &self.by_kind {
             ensure!(
                 wait.has_active_declaration || wait.is_kept(kind, cluster, &statuses),
@@ -200,6 +207,8 @@ impl Wait {
                 && (lost_ids.iter()).any(|&id| declarations.may_take_effect(id, machines)),
             started_at: cluster.world.get_time(),
             last_lsn: cluster.world.model.get_last_entry().position.lsn,
+            term: (machines.iter().filter_map(Machine::get_status))
+                .fold(0, |term, status| term.max(status.term)),
             asynchronous_primary: machines.iter().position(is_asynchronous),
             lost_ids,
         }
