@@ -24,5 +24,6 @@ A follower whose upstream has reported such damage in its log needs a restart to
 verifies now clears it. A damaged file fails each pass, and so keeps all stopped merges off. The tests are `faults::merge_resumes_without_a_restart_after_a_burst_of_read_errors`
 and `faults::stopped_merge_resumes_only_after_a_scrub_pass_without_errors`.
 
-**Still open.** The report stays until a restart; `faults::corruption_report_is_cleared_after_a_burst_of_read_errors` is the expected failure. A node keeps only its first report, which can
+**Table files.** Each now has its own report, and the [online repair](online-repair.md) ends it: it finds every block readable, and rewrites the file without a peer.
+`faults::corruption_report_is_cleared_after_a_burst_of_read_errors` was the expected failure, and now passes.
 also come from the log, the feed or a missing file, so clearing it after a pass could hide a later one that is true. That needs a report per source, which was not built. The follower's restart stays too.

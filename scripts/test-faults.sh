@@ -19,6 +19,7 @@ run_checker chain-crash --sync-followers 0
 run_checker large-log
 run_checker lagging-follower
 run_checker lagging-follower --sync-followers 0
+run_checker table-damage
 run_checker failover
 run_checker failover --indexes
 run_checker failover --sync-followers 0

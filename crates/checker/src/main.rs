@@ -48,6 +48,8 @@ enum Command {
     LargeLog(RunArguments),
     /// Lets followers fall 2.4 million commits behind, and one behind the retained log.
     LaggingFollower(RunArguments),
+    /// Flips bits in the table files of running nodes, and crashes them and their peers during the repairs.
+    TableDamage(RunArguments),
     /// Destroys, pauses, partitions and replaces the primary of a cluster with four followers.
     Failover {
         #[command(flatten)]
@@ -101,6 +103,7 @@ fn main() -> Result<()> {
             Duration::from_secs(round_seconds),
         ),
         Command::ChainCrash(arguments) => scenarios::chain_crash::run_scenario(&arguments),
+        Command::TableDamage(arguments) => scenarios::table_damage::run_scenario(&arguments),
         Command::LargeLog(arguments) => scenarios::large_log::run_scenario(&arguments),
         Command::LaggingFollower(arguments) => {
             scenarios::lagging_follower::run_scenario(&arguments)

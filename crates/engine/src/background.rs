@@ -142,9 +142,8 @@ impl Database {
 
     pub(crate) fn run_maintenance(&self) -> Result<bool, StorageError> {
         // A read only records the damage that it finds; this logs it.
-        if let Some(error) = self.get_corruption() {
-            self.record_corruption(error);
-        }
+        let marker_result =
+            (self.store).persist_damage(|error| tracing::error!(%error, "stored data is damaged"));
         let plan = self.options.get_memory_plan();
         (self.store).set_checkpoint_bytes(plan.get_memtable_bytes(self.get_checkpoint_scale()));
         let required_after = self.background.checkpoint.borrow().replay_after_lsn;
@@ -164,7 +163,9 @@ impl Database {
             SpareSpace::Allocated
         };
         // A merge can fill a low disk for a moment, which the log survives with its spare segments.
-        Ok(self.get_disk_level() < DiskLevel::Critical && self.log.prepare_segment(space)?)
+        let has_worked =
+            self.get_disk_level() < DiskLevel::Critical && self.log.prepare_segment(space)?;
+        marker_result.map(|()| has_worked)
     }
 
     /// Stops the database if a restart would not find its log. Other missing files are damage that
@@ -184,6 +185,7 @@ impl Database {
                     self.fail(error);
                 }
             })?;
+        self.recount_recent_repairs()?;
         self.log.verify_files_exist(0)?;
         self.store.verify_files_exist()?;
         let check_index = self.background.file_check_count.fetch_add(1, Relaxed);

@@ -40,6 +40,7 @@ mod rewind;
 mod row_validator;
 mod runtime;
 mod stage;
+mod table_repair;
 mod write_load;
 
 pub use catalog::{Catalog, ColumnId, Table};
@@ -71,6 +72,7 @@ pub use rewind::rewind_database;
 pub use runtime::scheduling::ThreadClass;
 pub use runtime::workers::Workers;
 pub use stage::{Stage, StepResult};
+pub use table_repair::{RepairError, RepairStatistics, TableRepair, answer_repair_request};
 
 use waybill_protocol::{Error, ErrorCode};
 use waybill_vfs::StorageError;

@@ -218,7 +218,12 @@ fn replay_log(
 /// running node can truncate the log or apply a remedy.
 fn relieve_pressure(store: &Store<Catalog>) -> Result<bool, StorageError> {
     let run_steps = || -> Result<(), StorageError> {
-        while store.get_pressure() >= 1.0 && (store.run_flush()? || store.run_compaction()?) {}
+        // A merge that meets damage no longer counts as late. The running node repairs the file.
+        let run_compaction = || match store.run_compaction() {
+            Err(error) if store.record_damage(&error) => Ok(true),
+            result => result,
+        };
+        while store.get_pressure() >= 1.0 && (store.run_flush()? || run_compaction()?) {}
         Ok(())
     };
     match run_steps() {

@@ -87,6 +87,13 @@ pub enum Command<'a> {
     Digest {
         at_lsn: Option<u64>,
     },
+    PinView {
+        lsn: u64,
+    },
+    ReadForRepair {
+        snapshot_id: u64,
+        request: &'a [u8],
+    },
     Checkpoint,
     Info,
     Hello(Hello<'a>),
@@ -199,6 +206,13 @@ impl<'a> Command<'a> {
                     .then(|| arguments.take_number("AT"))
                     .transpose()?,
             },
+            CommandKind::PinView => Self::PinView {
+                lsn: arguments.take_number("lsn")?,
+            },
+            CommandKind::ReadForRepair => Self::ReadForRepair {
+                snapshot_id: arguments.take_number("snapshot_id")?,
+                request: arguments.take_bytes("request")?,
+            },
             CommandKind::Checkpoint => Self::Checkpoint,
             // Stock clients pass section names and subcommands, which all get the same reply.
             CommandKind::Info => return Ok(Self::Info),
@@ -287,6 +301,8 @@ impl<'a> Arguments<'a> {
             b"SNAPSHOT.OPEN" => CommandKind::OpenSnapshot,
             b"SNAPSHOT.CLOSE" => CommandKind::CloseSnapshot,
             b"DB.DIGEST" => CommandKind::Digest,
+            b"DB.PIN" => CommandKind::PinView,
+            b"REPAIR.READ" => CommandKind::ReadForRepair,
             b"DB.CHECKPOINT" => CommandKind::Checkpoint,
             b"INFO" => CommandKind::Info,
             b"COMMAND" => CommandKind::DescribeCommands,

@@ -1,5 +1,6 @@
 //! What a node reports about itself and its followers.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -115,6 +116,22 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
+    /// Returns the addresses of the nodes that this one knows. They can include its own.
+    pub fn list_peer_addresses(&self) -> BTreeSet<String> {
+        let voters = self
+            .membership
+            .iter()
+            .flat_map(|membership| &membership.voters);
+        let peers = voters.chain(self.followers.iter().map(|follower| &follower.peer));
+        let addresses = (peers.map(|peer| &peer.address))
+            .chain(&self.upstream_address)
+            .chain([&self.primary_address]);
+        addresses
+            .filter(|address| !address.is_empty())
+            .cloned()
+            .collect()
+    }
+
     /// Returns the names and values of the node's `INFO` lines. No value has a control character.
     pub fn get_info_fields(&self) -> Vec<(String, String)> {
         let role = match self.role {

@@ -53,6 +53,8 @@ pub struct ServerContext {
     pub deletion_log: DeletionLog,
     /// The contents and the time of the last `BACKUP.REPORT`.
     pub last_backup: Mutex<Option<(BackupStatus, Instant)>>,
+    /// Why the last attempt to repair a table file has failed.
+    pub repair_failure: Mutex<Option<String>>,
     /// Limits the digests that run at once, as each reads the whole database.
     pub digest_permits: Arc<Semaphore>,
     /// Limits the threads and the memory that pages of the change feed use at once.
@@ -83,6 +85,7 @@ impl ServerContext {
             write_stall: WriteStallMonitor::default(),
             deletion_log: DeletionLog::default(),
             last_backup: Mutex::default(),
+            repair_failure: Mutex::default(),
             node,
             options,
             security: ArcSwap::from_pointee(security),

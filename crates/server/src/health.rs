@@ -11,6 +11,8 @@ use crate::context::ServerContext;
 
 /// A primary counts as blocked once it has answered none of its pending writes for this long.
 const MAX_WRITE_STALL: Duration = Duration::from_secs(5);
+/// One fault can damage two files.
+const MIN_FAILING_DISK_FILE_COUNT: u64 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Severity {
@@ -42,6 +44,7 @@ pub struct Health {
 impl Health {
     pub fn assess(context: &ServerContext, status: &NodeStatus) -> Self {
         let mut health = Self::default();
+        health.assess_damage(context);
         health.assess_service(context, status);
         health.assess_followers(status);
         health.assess_storage(context, status);
@@ -65,14 +68,28 @@ impl Health {
         self.problems.push((severity, reason));
     }
 
-    fn assess_service(&mut self, context: &ServerContext, status: &NodeStatus) {
-        let database = context.node.get_database();
-        if let Some(error) = database.and_then(|database| database.get_corruption()) {
-            self.add_problem(
-                Severity::Failing,
-                format!("stored data is damaged: {error}"),
-            );
+    fn assess_damage(&mut self, context: &ServerContext) {
+        let Some(database) = context.node.get_database() else {
+            return;
+        };
+        if let Some(error) = database.get_corruption() {
+            let mut reason = format!("stored data is damaged: {error}");
+            if let Some(failure) = &*context.repair_failure.lock() {
+                reason = format!("{reason}; its repair has failed so far: {failure}");
+            }
+            self.add_problem(Severity::Failing, reason);
         }
+        let file_count = database.get_repair_statistics().recent_file_count;
+        if file_count >= MIN_FAILING_DISK_FILE_COUNT {
+            let reason = format!(
+                "the disk keeps failing: {file_count} table files needed a repair within 24 hours; \
+                 replace it, and delete damaged-blocks in the data directory"
+            );
+            self.add_problem(Severity::Degraded, reason);
+        }
+    }
+
+    fn assess_service(&mut self, context: &ServerContext, status: &NodeStatus) {
         let max_lag = context.options.http.ready_max_lag;
         let problem = if status.state == State::Halted {
             "the node has halted".to_owned()

@@ -80,12 +80,22 @@ pub fn list_info_fields(
     fields.extend(
         database_fields
             .into_iter()
+            .chain(list_repair_fields(database.as_deref()))
             .chain(server_fields)
             .chain(backup_fields)
             .chain(certificate_field)
             .map(|(name, value)| (name.to_owned(), value.to_string())),
     );
     fields
+}
+
+fn list_repair_fields(database: Option<&Database>) -> [(&'static str, u64); 3] {
+    let statistics = (database.map(Database::get_repair_statistics)).unwrap_or_default();
+    [
+        ("damaged_file_count", statistics.damaged_file_count),
+        ("repaired_file_count", statistics.repaired_file_count),
+        ("repair_received_bytes", statistics.received_bytes),
+    ]
 }
 
 /// All values are 0 while the database is not open.

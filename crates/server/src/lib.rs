@@ -33,6 +33,7 @@ mod security;
 mod session;
 mod slow_log;
 mod snapshots;
+mod table_repair;
 mod table_sizes;
 mod transport;
 mod waiter_count;
@@ -191,6 +192,7 @@ pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<
             never = context.write_stall.sample_writes() => match never {},
             never = context.expire_snapshots() => match never {},
             never = reloader.maintain_credentials(&context, &connector) => match never {},
+            never = table_repair::repair_tables(&context, &connector) => match never {},
             never = govern_memory(&node, memory_plan, release_free_heap) => match never {},
             error = node.wait_for_failure() => Err(error.into()),
             _ = interrupt.recv() => Ok(()),

@@ -105,6 +105,9 @@ pub struct ServeOptions {
     /// Read fast enough to verify all stored files within this time, and at 16 MB/s or more
     #[arg(long, value_name = "DURATION", default_value = "48h", value_parser = parse_nonzero_duration)]
     pub scrub_period: Duration,
+    /// Only report damaged table files, and do not repair them
+    #[arg(long)]
+    pub no_repair: bool,
     /// Maximum number of client connections. It is lowered to fit the limit on open files
     #[arg(long, value_name = "COUNT", default_value_t = 10_000)]
     #[arg(value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..))]

@@ -103,6 +103,8 @@ impl Role {
             | CommandKind::AbortImport => Self::Write,
             CommandKind::DropSchemaObject
             | CommandKind::Digest
+            | CommandKind::PinView
+            | CommandKind::ReadForRepair
             | CommandKind::Checkpoint
             | CommandKind::ListClients
             | CommandKind::KillClient

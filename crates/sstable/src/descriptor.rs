@@ -4,6 +4,7 @@
 //! cache, and each reopening checks that the path still names the same file.
 
 use std::borrow::Cow;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -40,23 +41,47 @@ impl Descriptor {
         cache: &Arc<BlockCache>,
     ) -> Result<(Self, Footer), StorageError> {
         let (file, footer) = open_file(file_system, path, &info)?;
-        let file_id = cache.allocate_file_id();
-        let pinned_file = if cache.try_pin_descriptor() {
-            Some(file)
+        let mut descriptor = Self::without_file(file_system, path, info, cache);
+        if cache.try_pin_descriptor() {
+            descriptor.pinned_file = Some(file);
         } else {
-            cache.descriptors.insert(file_id, file);
-            None
-        };
-        let descriptor = Self {
+            cache.descriptors.insert(descriptor.file_id, file);
+        }
+        Ok((descriptor, footer))
+    }
+
+    /// Returns a descriptor whose first read opens the file.
+    pub fn without_file(
+        file_system: &SharedFileSystem,
+        path: &Path,
+        info: SstableInfo,
+        cache: &Arc<BlockCache>,
+    ) -> Self {
+        Self {
             path: path.to_owned(),
             info,
             cache: cache.clone(),
-            file_id,
+            file_id: cache.allocate_file_id(),
             file_system: file_system.clone(),
-            pinned_file,
+            pinned_file: None,
             initial_miss_count: cache.page_cache_miss_count.load(Relaxed),
-        };
-        Ok((descriptor, footer))
+        }
+    }
+
+    /// Returns the unverified bytes at `offsets` of the path, or none if they are unreadable.
+    pub fn read_raw_bytes(&self, offsets: Range<u64>) -> Vec<u8> {
+        let mut bytes = vec![0; (offsets.end - offsets.start) as usize];
+        let result = (self.file_system.open(&self.path, OpenMode::Read))
+            .and_then(|file| file.read_exact_at(&mut bytes, offsets.start));
+        result.map_or(Vec::new(), |()| bytes)
+    }
+
+    /// Returns whether the path has the expected length, and no intact footer of any file.
+    pub fn has_damaged_footer(&self) -> bool {
+        let file = self.file_system.open(&self.path, OpenMode::Read);
+        let bytes = self.read_raw_bytes(get_footer_range(self.info.length));
+        (file.and_then(|file| file.get_length())).is_ok_and(|length| length == self.info.length)
+            && Footer::decode(&bytes, &self.path, 0).is_err_and(|error| error.is_corruption())
     }
 
     /// Opens the path again and checks that it still names the same file.

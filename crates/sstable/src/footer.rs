@@ -83,6 +83,23 @@ pub fn encode_footer(layout: Layout, properties: &Properties) -> Vec<u8> {
 }
 
 impl Footer {
+    /// Returns a substitute for an unreadable footer. It has one block and one filter page, which
+    /// every lookup must read, and which never verify.
+    pub fn create_substitute() -> Self {
+        Self {
+            version: FORMAT.version,
+            layout: Layout {
+                salt: 0,
+                extent_digest: 0,
+                root: Extent::from_page(0),
+                data_page_count: 1,
+                page_count: 2,
+            },
+            symbol_table: None,
+            omitted_keys: None,
+        }
+    }
+
     pub fn decode(bytes: &[u8], path: &Path, offset: u64) -> Result<Self, StorageError> {
         let create_corruption =
             |reason: &str| StorageError::corrupt(path, offset, format!("footer {reason}"));

@@ -30,6 +30,7 @@ mod index;
 mod key_prefix;
 mod omission;
 mod reader;
+mod salvage;
 mod section;
 mod sstable;
 mod validation;
@@ -45,6 +46,7 @@ pub use compression::{Codes, SymbolTable};
 pub use cursor::Cursor;
 pub use filter::{FilterLine, HashedKey};
 pub use key_prefix::KeyPrefix;
+pub use salvage::Losses;
 pub use sstable::{Sstable, StoredValue};
 pub use validation::ValueValidator;
 

@@ -15,9 +15,10 @@ use crate::cursor::Cursor;
 use crate::descriptor::Descriptor;
 use crate::extent::{self, Extent, PAGE_BYTES};
 use crate::filter::Probe;
-use crate::footer::{extend_digest, get_footer_range};
+use crate::footer::{Footer, extend_digest, get_footer_range};
 use crate::index::Candidates;
 use crate::reader::ExtentReader;
+use crate::salvage::{Losses, salvage_entries};
 use crate::section::Section;
 use crate::window::ReadWindow;
 use crate::{BlockCache, FilterLine, HashedKey, IoMode, ReadError, SstableInfo, ValueValidator};
@@ -72,11 +73,39 @@ impl Sstable {
         cache: &Arc<BlockCache>,
     ) -> Result<Self, StorageError> {
         let (descriptor, footer) = Descriptor::open(file_system, path, info, cache)?;
-        Ok(Self {
+        Ok(Self::new(descriptor, footer))
+    }
+
+    /// Stands for a file that [`Self::open`] has found corrupt. Every read of its keys fails so too.
+    pub fn open_unreadable(
+        file_system: &SharedFileSystem,
+        path: &Path,
+        info: SstableInfo,
+        cache: &Arc<BlockCache>,
+    ) -> Self {
+        let descriptor = Descriptor::without_file(file_system, path, info, cache);
+        Self::new(descriptor, Footer::create_substitute())
+    }
+
+    fn new(descriptor: Descriptor, footer: Footer) -> Self {
+        Self {
             filter: Section::new(footer.layout.get_filter_pages()),
             index: Section::new(footer.layout.get_index_pages()),
             reader: ExtentReader::new(descriptor, footer),
-        })
+        }
+    }
+
+    /// Returns whether the footer is damaged, in a file that is not missing, truncated or another one.
+    pub fn has_damaged_footer(&self) -> bool {
+        self.reader.descriptor.has_damaged_footer()
+    }
+
+    /// Calls `visit` for each entry of the intact blocks, in key order, and returns what is lost.
+    pub fn salvage(
+        &self,
+        visit: impl FnMut(&[u8], u64, EntryValue<&[u8]>) -> Result<(), StorageError>,
+    ) -> Result<Losses, StorageError> {
+        salvage_entries(&self.reader, visit)
     }
 
     /// Makes a block with a value that `validator` rejects corrupt. It must precede the first read.

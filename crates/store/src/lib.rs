@@ -20,6 +20,7 @@ mod manifest;
 mod options;
 mod range_tombstones;
 mod read;
+mod repair;
 mod row_cache;
 mod run;
 mod scrub;
@@ -36,7 +37,9 @@ pub use compaction::tiering::WriteLoad;
 pub use layer::Row;
 pub use options::{StoreOptions, TableOptions};
 pub use read::scan::ScanOptions;
+pub use read::table_scanner::TableScanner;
 pub use read::view::{LOOKUP_BATCH_LENGTH, View};
+pub use repair::{Boundary, Repair, Salvage};
 pub use row_cache::{CachedRows, RowCacheStatistics};
 pub use store::{CacheUsage, Store, StoreStatistics, TableStatistics};
 pub use waybill_entry::{Concatenation, EntryValue, FoldedEntry, MergeOperator, MergeOutcome};
@@ -46,7 +49,9 @@ pub use waybill_memtable::{
 pub use waybill_prefetch::interleave::{
     run_interleaved, run_to_completion, run_to_completion as run_alone,
 };
-pub use waybill_sstable::{IoMode, KeyPrefix, ReadError, ValueValidator};
+pub use waybill_sstable::{
+    IoMode, KeyPrefix, MAX_KEY_BYTES, MAX_VALUE_BYTES, ReadError, ValueValidator,
+};
 pub use write::publication::Publication;
 pub use write::staging::{StagedView, Staging};
 pub use write::{RowWrite, StoreWriter};

@@ -20,6 +20,7 @@ use crate::layer::Layer;
 use crate::manifest::{MANIFEST_NAME, RunRecord};
 use crate::read::tombstone_spans::SpanQueue;
 use crate::read::view::TableView;
+use crate::repair::damage::parse_marker_name;
 use crate::row_cache::{RowCache, RowCacheStatistics};
 use crate::run::Run;
 use crate::run::directory::{Directory, parse_file_name};
@@ -138,10 +139,12 @@ impl<S> Store<S> {
             checkpoint.manifest.next_number,
         );
         directory.read_footers_ahead(&Vec::from_iter(checkpoint.manifest.iter_files()));
+        let known_damage = directory.damage.read_markers(&**file_system)?;
         let mut tables = DurableTables::new();
         for (&id, table) in &checkpoint.manifest.tables {
             let validator = options.value_validators.get(&id);
-            let open_run = |record: &Arc<RunRecord>| Run::open(&directory, record, validator);
+            let open_run =
+                |record: &Arc<RunRecord>| Run::open(&directory, record, validator, &known_damage);
             let runs = table.runs.iter().map(open_run).collect::<Result<_>>()?;
             let table = DurableTable {
                 options: table.options,
@@ -161,6 +164,7 @@ impl<S> Store<S> {
         let compactor = Compactor::default();
         let cold_files = ColdFiles::new(&state.durable);
         let span_queue = Arc::new(SpanQueue::new(options.min_tombstone_span_length));
+        let damage = directory.damage.clone();
         let store = Arc::new(Self {
             checkpoint_bytes: options.checkpoint_bytes.into(),
             options,
@@ -171,7 +175,7 @@ impl<S> Store<S> {
                 sequence: SequenceNumber::ZERO,
                 schema,
                 tables: state.table_views.clone(),
-                corruption: Arc::default(),
+                damage,
                 operator,
                 span_queue: span_queue.clone(),
                 may_have_merge: compactor.may_have_job.clone(),
@@ -204,7 +208,8 @@ impl<S> Store<S> {
         let files = checkpoint.manifest.iter_files();
         let referenced: BTreeSet<u64> = files.map(|file| file.number).collect();
         for name in file_system.list_directory(path).context("list", path)? {
-            if parse_file_name(&name).is_some_and(|number| !referenced.contains(&number)) {
+            let number = parse_file_name(&name).or_else(|| parse_marker_name(&name));
+            if number.is_some_and(|number| !referenced.contains(&number)) {
                 let path = path.join(name);
                 file_system.remove_file(&path).context("remove", &path)?;
             }
@@ -418,7 +423,7 @@ impl<S> Store<S> {
             sequence,
             schema: schema.clone(),
             tables: state.table_views.clone(),
-            corruption: old_view.corruption.clone(),
+            damage: old_view.damage.clone(),
             span_queue: self.span_queue.clone(),
             may_have_merge: old_view.may_have_merge.clone(),
         }));

@@ -56,6 +56,14 @@ impl StorageError {
         matches!(self, Self::Corrupt { .. })
     }
 
+    /// Returns the affected file or directory.
+    pub fn get_path(&self) -> &Path {
+        let (Self::Io { path, .. }
+        | Self::Corrupt { path, .. }
+        | Self::UnsupportedFormat { path, .. }) = self;
+        path
+    }
+
     /// Returns the kind of a [`StorageError::Io`].
     pub fn get_io_kind(&self) -> Option<io::ErrorKind> {
         match self {

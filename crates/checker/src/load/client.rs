@@ -1,5 +1,6 @@
 //! A client that records every exchange, follows the primary, and resolves unknown outcomes.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
@@ -118,7 +119,10 @@ impl<'r> Client<'r> {
         for request in requests {
             let reply = (is_open && replies.len() < reply_limit)
                 .then(|| session.connection.receive_reply().ok());
-            let reply = reply.flatten().unwrap_or_default();
+            let mut reply = reply.flatten().unwrap_or_default();
+            if reply.starts_with(b"-CORRUPT") && self.recorder.expects_damage.load(Relaxed) {
+                reply = [b"-TRYAGAIN ", &reply[1..]].concat().into();
+            }
             is_open = !reply.is_empty();
             self.exchanges.push(Exchange {
                 client: self.id,

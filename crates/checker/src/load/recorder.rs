@@ -34,6 +34,8 @@ pub struct Recorder {
     highest_lsn: AtomicU64,
     commit_count: AtomicU64,
     is_closed_loop: AtomicBool,
+    /// Whether table files get damaged, which makes `CORRUPT` a refusal.
+    pub expects_damage: AtomicBool,
     stop_time: OnceLock<Instant>,
     history: Mutex<Vec<Exchange>>,
 }
@@ -51,6 +53,7 @@ impl Recorder {
             highest_lsn: AtomicU64::new(0),
             commit_count: AtomicU64::new(0),
             is_closed_loop: AtomicBool::new(false),
+            expects_damage: AtomicBool::new(false),
             stop_time: OnceLock::new(),
             history: Mutex::default(),
         }

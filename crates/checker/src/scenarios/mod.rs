@@ -5,5 +5,6 @@ pub mod failover;
 pub mod lagging_follower;
 pub mod large_log;
 pub mod random_faults;
+pub mod table_damage;
 
 const FOLLOWER_COUNT: usize = 4;

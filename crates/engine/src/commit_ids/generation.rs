@@ -6,7 +6,8 @@
 //! ```
 //!
 //! The rows are written in key order, over many commits. The summary is the last, so the rows of a
-//! generation without one are ignored. A row that is missing after that has expired.
+//! generation without one are ignored. A row that is missing after that has expired, unless a
+//! [repair](super::repair) has marked the generation. The mark follows the summary, and so hides it.
 
 use std::ops::ControlFlow;
 use std::path::Path;
@@ -22,7 +23,7 @@ use super::index::{
 };
 use super::record::{IdRecord, find_record};
 use super::{GENERATION_TABLE, IdKey};
-use crate::View;
+use crate::{STORE_DIRECTORY_NAME, View};
 
 pub type RowKey = [u8; 13];
 
@@ -32,6 +33,12 @@ enum Part {
     Tags,
     /// One row, whose key has the segment count and whose value is the id count.
     Summary,
+    /// One empty row, if other rows are lost.
+    Mark,
+}
+
+pub fn encode_mark_key(first_lsn: Lsn) -> RowKey {
+    encode_key(first_lsn, Part::Mark, 0)
 }
 
 fn encode_key(first_lsn: Lsn, part: Part, segment_index: usize) -> RowKey {
@@ -60,6 +67,10 @@ pub struct Generation {
     /// The parts that are in memory.
     pub tags: Option<Arc<Tags>>,
     pub locators: Option<Arc<Locators>>,
+    /// Whether its parts must stay in memory.
+    pub has_lost_rows: bool,
+    /// Why its records are not indexed, if they are not. Each lookup then fails.
+    pub damage: Option<Arc<StorageError>>,
 }
 
 impl Generation {
@@ -73,12 +84,25 @@ impl Generation {
             segment_count: slots.get_segment_count(),
             tags: Some(slots.tags),
             locators: Some(slots.locators),
+            has_lost_rows: false,
+            damage: None,
+        }
+    }
+
+    /// Stands for the records in a range of LSNs, which `damage` has kept from being indexed.
+    pub fn without_index(first_lsn: Lsn, last_lsn: Lsn, damage: StorageError) -> Self {
+        Self {
+            last_lsn,
+            tags: None,
+            locators: None,
+            damage: Some(Arc::new(damage)),
+            ..Self::new(first_lsn, Slots::new(1))
         }
     }
 
     /// Returns the complete generations of `view`, oldest first, with no part in memory.
-    /// `directory` names the store in errors.
-    pub fn list_stored(view: &View, directory: &Path) -> Result<Vec<Self>, StorageError> {
+    /// Also returns whether a damaged file hides older ones. `directory` names the store in errors.
+    pub fn list_stored(view: &View, directory: &Path) -> Result<(Vec<Self>, bool), StorageError> {
         let (mut generations, mut upper_key) = (Vec::new(), None::<RowKey>);
         loop {
             let (mut first_lsn, mut is_valid) = (None, true);
@@ -95,8 +119,11 @@ impl Generation {
                 is_reverse: true,
                 ..ScanOptions::ALL
             };
-            view.scan(GENERATION_TABLE, scan, IoMode::Blocking, visit_last_row)
-                .map_err(ReadError::into_storage_error)?;
+            let result = view.scan(GENERATION_TABLE, scan, IoMode::Blocking, visit_last_row);
+            let is_damaged = match result.map_err(ReadError::into_storage_error) {
+                Err(error) if error.is_corruption() => true,
+                result => result.map(|()| false)?,
+            };
             if !is_valid {
                 let reason = "the index of commit ids has a key of an invalid length, \
                               or a segment count of 0";
@@ -104,7 +131,7 @@ impl Generation {
             }
             let Some(first_lsn) = first_lsn else {
                 generations.reverse();
-                return Ok(generations);
+                return Ok((generations, is_damaged));
             };
             upper_key = Some(encode_key(first_lsn, Part::Locators, 0));
         }
@@ -120,6 +147,8 @@ impl Generation {
             segment_count,
             tags: None,
             locators: None,
+            has_lost_rows: false,
+            damage: None,
         })
     }
 
@@ -198,8 +227,22 @@ impl Generation {
         probe: &Probe,
         mode: IoMode,
     ) -> Result<Option<Row<'a>>, ReadError> {
+        if let Some(error) = &self.damage {
+            return Err(StorageError::clone(error).into());
+        }
         let key = encode_key(self.first_lsn, part, probe.segment_index);
-        view.get(GENERATION_TABLE, &key, mode)
+        let row = view.get(GENERATION_TABLE, &key, mode)?;
+        // Only a reader that has begun before the repair still uses a marked generation.
+        if row.is_none()
+            && (view.get(GENERATION_TABLE, &encode_mark_key(self.first_lsn), mode)?).is_some()
+        {
+            let (path, reason) = (
+                Path::new(STORE_DIRECTORY_NAME),
+                "the index of commit ids is being repaired",
+            );
+            return Err(StorageError::corrupt(path, 0, reason).into());
+        }
+        Ok(row)
     }
 }
 

@@ -18,6 +18,7 @@
 mod generation;
 mod index;
 mod record;
+mod repair;
 #[cfg(test)]
 mod tests;
 mod validator;
@@ -37,6 +38,9 @@ use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 use self::generation::Generation;
 use self::index::Slots;
 pub(crate) use self::record::IdRecord;
+pub(crate) use self::repair::{
+    has_local_expiry, is_derived_table, list_common_ranges, scan_common_rows,
+};
 pub(crate) use self::validator::create_id_validators;
 pub(crate) use self::writer::CommitIdWriter;
 use crate::{Catalog, View};
@@ -133,7 +137,7 @@ impl CommitIds {
     /// there was any work. Without `holds_tags`, each lookup reads a row of each stored generation.
     pub fn run_maintenance(&self, holds_tags: bool) -> Result<bool, StorageError> {
         let has_freed_memory = self.free_unneeded_parts();
-        if self.allocate_next_slots() {
+        if self.allocate_next_slots() || self.index_repaired_gap()? {
             return Ok(true);
         }
         let tag_budget_bytes = match holds_tags {
@@ -147,7 +151,9 @@ impl CommitIds {
         let (expiry_lsn, view_lsn) = (self.get_expiry_lsn(), self.store.load_view().get_lsn());
         let is_expired = |generation: &Generation| generation.last_lsn < expiry_lsn;
         let has_stored_locators = |generation: &Generation| {
-            generation.locators.is_some() && generation.stored_lsn <= view_lsn
+            generation.locators.is_some()
+                && generation.stored_lsn <= view_lsn
+                && !generation.has_lost_rows
         };
         let has_work = (self.generations.load().iter())
             .any(|generation| is_expired(generation) || has_stored_locators(generation));
@@ -184,7 +190,7 @@ impl CommitIds {
         let generations = self.generations.load_full();
         let (mut total_bytes, mut excess, mut missing) = (0, None, None);
         for generation in generations.iter().rev() {
-            if generation.locators.is_none() {
+            if generation.locators.is_none() && generation.damage.is_none() {
                 total_bytes += generation.get_tag_bytes();
                 match (generation.tags.is_some(), total_bytes <= budget_bytes) {
                     (true, false) => excess = Some(generation),
@@ -201,7 +207,12 @@ impl CommitIds {
             }
             (None, None) => return Ok(false),
         };
-        self.update_generation(first_lsn, |generation| generation.tags.clone_from(&tags));
+        self.update_generation(first_lsn, |generation| {
+            // A repair may have indexed it again meanwhile.
+            if generation.locators.is_none() {
+                generation.tags.clone_from(&tags);
+            }
+        });
         Ok(true)
     }
 

@@ -6,7 +6,9 @@
 //! value:   for each record, the id's key: 16 | fingerprint: 8 | LSN less that of the first: u8
 //! ```
 
-use waybill_store::{IoMode, ReadError};
+use std::ops::ControlFlow;
+
+use waybill_store::{IoMode, ReadError, ScanOptions};
 use waybill_wal::Lsn;
 
 use super::{ID_TABLE, IdKey, RECORD_TABLE};
@@ -65,7 +67,26 @@ pub fn find_record(
     let records = row
         .iter()
         .flat_map(|row| decode_row(first_lsn, row.get_value()));
-    Ok(records.filter(|record| record.key == *key).last())
+    let mut last_record = records.filter(|record| record.key == *key).last();
+    // A repair has replaced a lost row with one row for each of its records.
+    if last_record.is_none()
+        && (row.as_ref()).is_none_or(|row| row.get_value().len() == RECORD_BYTES)
+    {
+        let [lower, upper] =
+            [1, MAX_ROW_LSN_OFFSET + 1].map(|offset| (first_lsn + offset).to_be_bytes());
+        let scan = ScanOptions {
+            lower: &lower,
+            upper: Some(&upper),
+            limit: MAX_ROW_RECORD_COUNT,
+            ..ScanOptions::ALL
+        };
+        view.scan(RECORD_TABLE, scan, mode, |_, lsn, row| {
+            let mut records = decode_row(lsn, row).filter(|_| row.len() == RECORD_BYTES);
+            last_record = records.find(|record| record.key == *key).or(last_record);
+            ControlFlow::Continue(())
+        })?;
+    }
+    Ok(last_record)
 }
 
 #[inline]

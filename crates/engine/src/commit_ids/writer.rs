@@ -22,7 +22,7 @@ use crate::Catalog;
 /// A lookup probes each generation, so a new one holds this many times the unexpired ids.
 const GROWTH_FACTOR: u64 = 3;
 /// A restart indexes the records of up to one generation again.
-const MAX_GENERATION_ID_COUNT: u64 = 16 << 20;
+pub const MAX_GENERATION_ID_COUNT: u64 = 16 << 20;
 /// The largest generation takes at most this fraction of the budget.
 const GENERATION_BUDGET_DIVISOR: u64 = 6;
 /// The smallest generation has this fraction of the size of the largest.
@@ -55,8 +55,17 @@ impl CommitIdWriter {
         budget_bytes: u64,
     ) -> Result<Self, StorageError> {
         let view = store.get_view();
-        let generations = Generation::list_stored(&view, store_directory)?;
-        let unindexed_lsn = generations.last().map_or(0, |last| last.last_lsn + 1);
+        let (generations, is_damaged) = Generation::list_stored(&view, store_directory)?;
+        let (mut gaps, mut unindexed_lsn) = (Vec::new(), 0);
+        for generation in &generations {
+            gaps.push(unindexed_lsn..generation.first_lsn);
+            unindexed_lsn = generation.last_lsn + 1;
+        }
+        // New rows must not mix with those of a generation that the damage hides.
+        if is_damaged && generations.is_empty() {
+            unindexed_lsn = view.get_lsn() + 1;
+            gaps.push(0..unindexed_lsn);
+        }
         let shared = CommitIds {
             store: store.clone(),
             generations: Arc::new(generations).into(),
@@ -77,7 +86,7 @@ impl CommitIdWriter {
         };
         let first_lsn = unindexed_lsn.max(expiry_lsn.saturating_sub(MAX_ROW_LSN_OFFSET));
         let mut records = Vec::new();
-        view.scan_sequentially(
+        let result = view.scan_sequentially(
             RECORD_TABLE,
             &first_lsn.to_be_bytes(),
             None,
@@ -88,7 +97,17 @@ impl CommitIdWriter {
                     writer.index_row(&records);
                 }
             },
-        )?;
+        );
+        match result {
+            Err(error) if error.is_corruption() => {
+                (writer.open_generation, writer.full_generations) = Default::default();
+                gaps.push(unindexed_lsn..view.get_lsn() + 1);
+            }
+            result => result?,
+        }
+        for gap in gaps.into_iter().filter(|gap| !gap.is_empty()) {
+            writer.shared.index_gap(gap.start, gap.end - 1)?;
+        }
         Ok(writer)
     }
 

@@ -130,6 +130,11 @@ impl Replayer {
         &self.state
     }
 
+    /// For changes of structure that change no row.
+    pub fn get_store_writer(&mut self) -> &mut StoreWriter<Catalog> {
+        &mut self.writer
+    }
+
     pub fn get_import_stager(&self) -> &Arc<ImportStager> {
         &self.stager
     }

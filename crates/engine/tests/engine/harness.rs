@@ -41,6 +41,8 @@ pub struct Primary {
     pub database: Arc<Database>,
     pub disk: FaultFileSystem,
     pub clock: Arc<ManualClock>,
+    /// Whether a stage may fail with corruption.
+    pub is_damaged: bool,
     options: DatabaseOptions,
 }
 
@@ -76,12 +78,17 @@ impl Primary {
     }
 
     pub fn create_with_options(options: DatabaseOptions) -> Self {
-        let primary = Self::open(create_disk(), Arc::default(), options);
+        let primary = Self::open(create_disk(), Arc::default(), options, false);
         primary.commit("TABLE.CREATE t n INT s TEXT");
         primary
     }
 
-    fn open(disk: FaultFileSystem, clock: Arc<ManualClock>, options: DatabaseOptions) -> Self {
+    fn open(
+        disk: FaultFileSystem,
+        clock: Arc<ManualClock>,
+        options: DatabaseOptions,
+        is_damaged: bool,
+    ) -> Self {
         let database = open_database(&disk, &clock, &options).unwrap();
         database.append_epoch(&waybill_engine::EpochStart {
             id: database.get_applied_lsn(),
@@ -93,6 +100,7 @@ impl Primary {
             database,
             disk,
             clock,
+            is_damaged,
             options,
         };
         primary.run_until_idle();
@@ -112,12 +120,20 @@ impl Primary {
     }
 
     pub fn restart_after_power_loss(self) -> Self {
-        Self::open(self.disk.simulate_power_loss(), self.clock, self.options)
+        Self::open(
+            self.disk.simulate_power_loss(),
+            self.clock,
+            self.options,
+            self.is_damaged,
+        )
     }
 
     pub fn run_stages(&self, stages: &[Stage]) -> bool {
         stages.iter().fold(false, |has_worked, &stage| {
-            self.database.run_stage(stage).unwrap() | has_worked
+            match self.database.run_stage(stage) {
+                Err(error) if self.is_damaged && error.is_corruption() => has_worked,
+                result => result.unwrap() | has_worked,
+            }
         })
     }
 

@@ -19,5 +19,6 @@ mod reconciliation;
 mod recovery;
 mod schema_versions;
 mod scrub;
+mod table_repair;
 mod threads;
 mod types;

@@ -9,6 +9,7 @@ mod cluster;
 mod compatibility;
 mod feed;
 mod indexes;
+mod pinned_views;
 mod reads;
 mod waits;
 mod writes;
@@ -220,6 +221,11 @@ impl<'a> Session<'a> {
                 self.get_writer().write_status("OK");
             }
             Command::Digest { at_lsn } => self.compute_digest(at_lsn).await?,
+            Command::PinView { lsn } => self.pin_view(lsn).await?,
+            Command::ReadForRepair {
+                snapshot_id,
+                request,
+            } => self.read_for_repair(snapshot_id, request).await?,
             Command::Checkpoint => self.take_checkpoint().await?,
             Command::Info => {
                 self.wait_for_writes().await?;

@@ -19,8 +19,6 @@ use crate::slow_log::describe_request;
 use crate::table_sizes::list_table_sizes;
 use crate::transport::Transport;
 
-/// How long `DB.DIGEST AT` waits for its LSN.
-const DIGEST_LSN_TIMEOUT: Duration = Duration::from_secs(60);
 /// Pipelined reads are collected until they reach either of these, and then run interleaved.
 const MAX_BATCH_READ_COUNT: usize = 16;
 const MAX_BATCH_ARGUMENT_COUNT: usize = 256;
@@ -261,20 +259,7 @@ impl Session<'_> {
         let database = self.get_database().await?;
         let view = match at_lsn {
             None => database.get_view(),
-            Some(lsn) => match self
-                .wait_for_lsn(
-                    &database,
-                    timeout(DIGEST_LSN_TIMEOUT, database.request_view(lsn)?),
-                )
-                .await?
-            {
-                Ok(Ok(view)) => view,
-                _ => {
-                    // This fails if a later commit was published first.
-                    drop(database.request_view(lsn)?);
-                    return Err(reject_unreached_lsn(&database, lsn, DIGEST_LSN_TIMEOUT).into());
-                }
-            },
+            Some(lsn) => self.wait_for_view(&database, lsn).await?,
         };
         let lsn = view.get_lsn();
         // The permits bound the views of running digests, but not those of the queue.
@@ -320,7 +305,7 @@ fn check_lag(description: &str, lag: Duration, max_lag: Duration) -> Result<(), 
     Err(Error::new(ErrorCode::TryAgain, message))
 }
 
-fn reject_unreached_lsn(database: &Database, lsn: u64, timeout: Duration) -> Error {
+pub(super) fn reject_unreached_lsn(database: &Database, lsn: u64, timeout: Duration) -> Error {
     let message = format_args!(
         "LSN {lsn} was not reached within {} ms; this node is at LSN {}",
         timeout.as_millis(),

@@ -23,7 +23,8 @@ use waybill_vfs::IoContext;
 
 use crate::compaction::scheduler::{Conditions, Job, JobKind, Scheduler};
 use crate::run::Run;
-use crate::{Result, Store, WriteLoad};
+use crate::state::DurableTable;
+use crate::{Result, Store, TableId, WriteLoad};
 
 /// The backlog that raises the pressure by 1.
 const BACKLOG_PER_PRESSURE: f64 = 32.0;
@@ -53,7 +54,7 @@ impl<S> Store<S> {
     /// Returns whether there was any work. Call it periodically: dropping a view can create work.
     ///
     /// Several threads may call this at once. After an I/O error, a later call repeats the work.
-    /// After corruption, the affected runs stay as they are until a scrub pass has no error.
+    /// After corruption, the affected runs stay as they are until a repair, or a scrub pass without an error.
     pub fn run_compaction(&self) -> Result<bool> {
         self.run_with_cleanup(|| {
             if self.is_interrupted() {
@@ -132,6 +133,20 @@ impl<S> Store<S> {
         if had_damaged_runs {
             self.reschedule_compaction();
         }
+    }
+
+    /// Returns table `id` with only the durable runs below `boundary`, if no step has claimed one.
+    /// They then stay as they are while `boundary` is held.
+    pub(crate) fn get_idle_runs_below(
+        &self,
+        id: TableId,
+        boundary: &Arc<Run>,
+    ) -> Option<DurableTable> {
+        let scheduler = self.compactor.scheduler.lock();
+        let mut table = self.get_checkpoint().tables.get(&id)?.clone();
+        let index = (table.runs.iter()).position(|run| Arc::ptr_eq(run, boundary))?;
+        table.runs.drain(..=index);
+        (!table.runs.iter().any(|run| scheduler.is_busy(run))).then_some(table)
     }
 
     /// Must follow each change of the durable runs or of the scheduler.

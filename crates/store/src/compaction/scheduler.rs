@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use crate::compaction::backlog::{BacklogMeter, count_runs, list_lengths, sum_lengths};
 use crate::compaction::planner::TablePlanner;
@@ -127,6 +128,10 @@ impl Scheduler {
         }
     }
 
+    pub fn is_busy(&self, run: &Run) -> bool {
+        self.busy_runs.contains(&run.record.id)
+    }
+
     /// Returns whether any run was marked as damaged.
     pub fn clear_damaged_runs(&mut self) -> bool {
         !std::mem::take(&mut self.damaged_runs).is_empty()
@@ -157,8 +162,10 @@ impl Scheduler {
     }
 
     fn get_intact_runs<'a>(&self, table: &'a DurableTable) -> &'a [Arc<Run>] {
-        let is_damaged = |run: &Arc<Run>| self.damaged_runs.contains(&run.record.id);
-        table.runs.split(is_damaged).next().unwrap_or_default()
+        let is_frozen = |run: &Arc<Run>| {
+            self.damaged_runs.contains(&run.record.id) || run.is_boundary.load(SeqCst)
+        };
+        table.runs.split(is_frozen).next().unwrap_or_default()
     }
 
     fn list_jobs(

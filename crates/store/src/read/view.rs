@@ -1,8 +1,8 @@
 //! Immutable snapshots of all tables.
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 
 use smallvec::SmallVec;
 use waybill_entry::MergeOperator;
@@ -17,8 +17,9 @@ use crate::read::iterator_options::{Access, IteratorOptions};
 use crate::read::lookup::find_entry;
 use crate::read::scan::{ScanOptions, scan_layers};
 use crate::read::tombstone_spans::{SpanQueue, SpanReport};
+use crate::repair::damage::DamageRegistry;
 use crate::row_cache::{CachedRows, Fill, Probe, TableCache};
-use crate::{SequenceNumber, TableId};
+use crate::{SequenceNumber, TableId, TableScanner};
 
 /// The number of lookups whose cache misses one core can overlap.
 pub const LOOKUP_BATCH_LENGTH: usize = 16;
@@ -44,8 +45,7 @@ pub struct View<S> {
     pub(crate) schema: Arc<S>,
     /// Sorted by id.
     pub(crate) tables: Arc<Vec<TableView>>,
-    /// The first damage that a read has found. All views of a store share it.
-    pub(crate) corruption: Arc<OnceLock<StorageError>>,
+    pub(crate) damage: Arc<DamageRegistry>,
     pub(crate) operator: &'static dyn MergeOperator,
     pub(crate) span_queue: Arc<SpanQueue>,
     /// Set once cold scans may have paid for a merge.
@@ -117,7 +117,7 @@ impl<S> View<S> {
             self.operator,
         )
         .await;
-        let entry = result.inspect_err(|error| self.record_error(error))?;
+        let entry = result.inspect_err(|error| self.damage.record_read_error(error))?;
         let row = entry.and_then(|entry| Row::from_entry(entry, self.operator));
         let row = row.filter(|row| row.get_version() >= table.expiry_lsn);
         // Filters find absent rows cheaply, and a row that stays in memtables would only cost updates.
@@ -234,7 +234,7 @@ impl<S> View<S> {
         {
             self.may_have_merge.store(true, Ordering::Release);
         }
-        for span in result.inspect_err(|error| self.record_error(error))? {
+        for span in result.inspect_err(|error| self.damage.record_read_error(error))? {
             self.span_queue.push(SpanReport {
                 table: table.id,
                 sequence: self.sequence,
@@ -253,47 +253,29 @@ impl<S> View<S> {
         upper: Option<&[u8]>,
         mut visit: impl FnMut(&[u8], u64, &[u8]),
     ) -> Result<(), StorageError> {
-        let Some(table) = self.find_table(table) else {
-            return Ok(());
-        };
-        let options = IteratorOptions {
+        self.get_scanner(table).map_or(Ok(()), |scanner| {
+            scanner.scan_rows(lower, upper, |key, version, value| {
+                visit(key, version, value);
+                ControlFlow::Continue(())
+            })
+        })
+    }
+
+    /// Returns the rows of `table`, if it exists.
+    pub fn get_scanner(&self, table: TableId) -> Option<TableScanner> {
+        self.find_table(table).map(|table| TableScanner {
+            layers: table.layers.clone(),
             sequence: self.sequence,
-            ..IteratorOptions::sequential(KeyRange { lower, upper })
-        };
-        let visit = |key: &[u8], version, value: &[u8]| {
-            visit(key, version, value);
-            ControlFlow::Continue(())
-        };
-        let scan = scan_layers(
-            &table.layers,
-            options,
-            self.operator,
-            table.expiry_lsn,
-            visit,
-        );
-        (run_to_completion(scan).map(drop))
-            .inspect_err(|error| self.record_error(error))
-            .map_err(ReadError::into_storage_error)
+            expiry_lsn: table.expiry_lsn,
+            operator: self.operator,
+            damage: self.damage.clone(),
+        })
     }
 
     /// Returns whether `table` exists in the view.
     #[inline]
     pub fn has_table(&self, table: TableId) -> bool {
         self.find_table(table).is_some()
-    }
-
-    /// Returns the first damage that a read through any view of the store has found.
-    pub fn get_corruption(&self) -> Option<&StorageError> {
-        self.corruption.get()
-    }
-
-    #[cold]
-    fn record_error(&self, error: &ReadError) {
-        if let ReadError::Storage(error) = error
-            && error.is_corruption()
-        {
-            self.corruption.get_or_init(|| error.clone());
-        }
     }
 
     pub(crate) fn find_table(&self, id: TableId) -> Option<&TableView> {

@@ -45,7 +45,7 @@ impl FileBuilder {
             operand_count: self.operand_count,
             info: self.sstable.finish()?,
         };
-        directory.open_file(Arc::new(record), self.guard, None)
+        directory.open_file(Arc::new(record), self.guard)
     }
 }
 

@@ -11,10 +11,11 @@ use std::thread;
 
 use parking_lot::Mutex;
 use waybill_sstable::{BlockCache, KeyPrefix, Sstable, SstableBuilder, ValueValidator};
-use waybill_vfs::{IoContext, OpenMode, SharedFileSystem};
+use waybill_vfs::{IoContext, OpenMode, SharedFileSystem, StorageError};
 
 use crate::Result;
 use crate::manifest::FileRecord;
+use crate::repair::damage::DamageRegistry;
 use crate::run::builder::MAX_FILE_ENTRY_COUNT;
 use crate::run::spare_files::SpareFiles;
 
@@ -84,6 +85,7 @@ pub(crate) struct Directory {
     pub file_system: SharedFileSystem,
     pub path: PathBuf,
     pub cache: Arc<BlockCache>,
+    pub damage: Arc<DamageRegistry>,
     next_number: AtomicU64,
     spares: Mutex<SpareFiles>,
     obsolete_files: Arc<Mutex<Vec<ObsoleteFile>>>,
@@ -98,6 +100,7 @@ impl Directory {
     ) -> Self {
         Self {
             file_system,
+            damage: Arc::new(DamageRegistry::new(path.clone())),
             path,
             cache,
             next_number: AtomicU64::new(next_number),
@@ -169,20 +172,54 @@ impl Directory {
         });
     }
 
-    pub fn open_file(
+    /// Opens a file that this process has written.
+    pub fn open_file(&self, record: Arc<FileRecord>, guard: FileGuard) -> Result<Arc<TableFile>> {
+        let path = self.get_file_path(record.number);
+        let sstable = Sstable::open(&self.file_system, &path, record.info.clone(), &self.cache)?;
+        Ok(self.add_file(record, guard, sstable))
+    }
+
+    /// Opens a file of the manifest. One with a damaged footer or with `known_damage` opens in any
+    /// case. Any other missing, short or swapped file is an error: the directory may be a bad copy.
+    pub fn open_listed_file(
+        &self,
+        record: Arc<FileRecord>,
+        validator: Option<Arc<dyn ValueValidator>>,
+        known_damage: Option<&StorageError>,
+    ) -> Result<Arc<TableFile>> {
+        let (file_system, path) = (&self.file_system, self.get_file_path(record.number));
+        let result = Sstable::open(file_system, &path, record.info.clone(), &self.cache);
+        let (sstable, damage) = match result {
+            Err(error) if error.is_corruption() => {
+                let info = record.info.clone();
+                let sstable = Sstable::open_unreadable(file_system, &path, info, &self.cache);
+                if known_damage.is_none() && !sstable.has_damaged_footer() {
+                    return Err(error);
+                }
+                (sstable, Some(error))
+            }
+            result => (result?, known_damage.cloned()),
+        };
+        let guard = self.create_guard(record.number);
+        let file = self.add_file(record, guard, sstable.with_value_validator(validator));
+        if let Some(error) = damage {
+            self.damage.record_error(&error);
+        }
+        Ok(file)
+    }
+
+    fn add_file(
         &self,
         record: Arc<FileRecord>,
         mut guard: FileGuard,
-        validator: Option<Arc<dyn ValueValidator>>,
-    ) -> Result<Arc<TableFile>> {
-        let path = self.get_file_path(record.number);
-        let sstable = Sstable::open(&self.file_system, &path, record.info.clone(), &self.cache)?;
-        let sstable = sstable.with_value_validator(validator);
-        Ok(Arc::new(TableFile {
+        sstable: Sstable,
+    ) -> Arc<TableFile> {
+        self.damage.add_file(record.number);
+        Arc::new(TableFile {
             record,
             sstable: guard.sstable.insert(Arc::new(sstable)).clone(),
             _guard: guard,
-        }))
+        })
     }
 
     /// Removes one spare if they exceed `budget_bytes`. Returns whether it did.
@@ -206,7 +243,9 @@ impl Directory {
         let mut files = std::mem::take(&mut *self.obsolete_files.lock());
         let has_files = !files.is_empty();
         while let Some(file) = files.last_mut() {
+            // A new file must not get the sectors of a damaged one.
             if let Some(sstable) = file.sstable.take()
+                && !self.damage.remove_file(&*self.file_system, file.number)
                 && sstable.get_info().length >= min_spare_bytes
             {
                 sstable.evict_obsolete_pages();

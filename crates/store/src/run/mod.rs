@@ -8,7 +8,7 @@ mod spare_files;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -51,6 +51,8 @@ pub(crate) struct Run {
     pub version_sample: OnceLock<Vec<(u64, u64)>>,
     /// The cold scans that have read both this run and a newer one.
     pub surplus_read_count: AtomicU64,
+    /// Whether a [`Boundary`](crate::Boundary) holds this run.
+    pub is_boundary: AtomicBool,
 }
 
 impl Run {
@@ -98,6 +100,7 @@ impl Run {
             shadow_masks: Mutex::default(),
             version_sample: OnceLock::new(),
             surplus_read_count: AtomicU64::new(0),
+            is_boundary: AtomicBool::new(false),
         })
     }
 
@@ -105,9 +108,10 @@ impl Run {
         directory: &Directory,
         record: &RunRecord,
         validator: Option<&Arc<dyn ValueValidator>>,
+        known_damage: &BTreeMap<u64, StorageError>,
     ) -> Result<Arc<Self>> {
         let open_file = |file: &Arc<FileRecord>, validator| {
-            directory.open_file(file.clone(), directory.create_guard(file.number), validator)
+            directory.open_listed_file(file.clone(), validator, known_damage.get(&file.number))
         };
         let files = record
             .files
@@ -134,7 +138,10 @@ impl Run {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.files.is_empty() && self.range_tombstones.is_empty() && self.record.expiry_lsn == 0
+        self.files.is_empty()
+            && self.range_tombstones.is_empty()
+            && self.record.expiry_lsn == 0
+            && !self.is_boundary.load(SeqCst)
     }
 
     pub fn iter_files(&self) -> impl Iterator<Item = &Arc<TableFile>> {

@@ -42,23 +42,30 @@ impl<S> StoreWriter<S> {
         if mem::replace(&mut table.marked_expiry_lsn, table.expiry_lsn) == table.expiry_lsn {
             return;
         }
+        let expiry_lsn = table.expiry_lsn;
+        self.add_run_without_files(id, expiry_lsn);
+    }
+
+    /// Makes a run with `expiry_lsn` the newest layer of table `id`.
+    pub(super) fn add_run_without_files(&mut self, id: TableId, expiry_lsn: u64) -> Arc<Run> {
         let run_id = self.store.directory.allocate_number();
         let record = RunRecord {
             id: run_id,
             origin: run_id,
             min_version: u64::MAX,
-            expiry_lsn: table.expiry_lsn,
+            expiry_lsn,
             ..RunRecord::default()
         };
         let marker = Run::new(record, Vec::new(), None, RangeTombstones::default());
         let slot = LayerSlot {
             table: id,
-            key_prefix: table.options.key_prefix,
+            key_prefix: self.tables[&id].options.key_prefix,
             origin: None,
-            layer: Mutex::new(Layer::Run(marker)),
+            layer: Mutex::new(Layer::Run(marker.clone())),
         };
         self.retire_active_layer(id);
         self.edits.push(Edit::AddLayer(Arc::new(slot)));
         self.backlog.staged_layer_count += 1;
+        marker
     }
 }

@@ -6,6 +6,7 @@
 //! [`Publication`](publication::Publication).
 
 mod active_layer;
+mod boundary;
 mod checkpoint_backlog;
 mod coalescing;
 mod deduplication;

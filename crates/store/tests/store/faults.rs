@@ -256,24 +256,25 @@ fn scrub_pass_ends_although_files_keep_arriving() {
     assert!((0..=file_count).any(ends_pass));
 }
 
-/// Open bug: `journal/slow-seeds-and-read-errors.md`.
 #[test]
-#[should_panic(expected = "corruption is still reported")]
 fn corruption_report_is_cleared_after_a_burst_of_read_errors() {
     let fixture = create_mergeable_fixture();
-    let fixture = fixture.reopen(fixture.file_system.simulate_kill()).unwrap();
+    let mut fixture = fixture.reopen(fixture.file_system.simulate_kill()).unwrap();
     let fault = Fault::new(Operation::Read, ".sst").with_failure_count(u64::MAX);
     fixture.file_system.inject_fault(fault);
     assert!(scan_table(&fixture.store.get_view(), TABLE).is_err());
+    assert_eq!(fixture.store.list_damage().len(), 1);
 
     fixture.file_system.clear_faults();
-    while fixture.store.run_scrub().unwrap().is_some() {}
+    let salvage = fixture.store.salvage_damaged_files().unwrap().unwrap();
+    assert_eq!(salvage.list_lost_ranges(), []);
+    let boundary = fixture.writer.add_boundary(TABLE).unwrap();
+    fixture.complete_checkpoint();
+    let repair = fixture.store.begin_repair(&salvage, &boundary).unwrap();
+    repair.install().unwrap();
 
-    let view = fixture.store.get_view();
-    assert!(
-        view.get_corruption().is_none(),
-        "corruption is still reported"
-    );
+    assert!(fixture.store.list_damage().is_empty());
+    assert_matches_model(&fixture.store.get_view());
 }
 
 #[test]

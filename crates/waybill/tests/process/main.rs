@@ -32,6 +32,7 @@ mod stock_clients;
 mod stored_damage;
 mod streaming;
 mod syncing;
+mod table_repair;
 mod tls;
 mod transfer;
 mod wal_commands;

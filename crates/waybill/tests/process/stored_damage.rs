@@ -29,7 +29,8 @@ fn damage_checkpoint(primary: &mut Node) -> PathBuf {
 #[test]
 fn export_avoids_a_follower_that_reports_damage() {
     let primary = Node::create_primary("");
-    let mut follower = Node::create_follower(&primary.address);
+    let mut follower =
+        Node::create_follower_on(Disk::create_plain(), &primary.address, "--no-repair");
     primary.connect().put_rows("a", ROW_COUNT);
     follower.assert_same_data(&primary);
     follower.connect().execute_for_number("DB.CHECKPOINT");
@@ -222,7 +223,7 @@ fn scrub_reports_flipped_bit_in_checkpoint_of_running_follower() {
     let follower = Node::create_follower_on(
         Disk::create_plain(),
         &primary.address,
-        "--scrub-interval 50ms",
+        "--scrub-interval 50ms --no-repair",
     );
     primary.connect().put_rows("a", ROW_COUNT);
     follower.assert_same_data(&primary);
