@@ -16,7 +16,7 @@ redigo=golang-github-gomodule-redigo
 [[ -d $GOPATH/src/github.com/gomodule/redigo ]] ||
     install_package $redigo-dev $redigo-devel $redigo $redigo
 
-cargo build --locked --package waybill-db
+cargo build --locked --package waybill-db --package waybill-client --bins --example questions
 target_directory=$(realpath "${CARGO_TARGET_DIR:-target}")
 export WAYBILL_BINARY=$target_directory/debug/waybill
 

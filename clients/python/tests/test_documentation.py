@@ -5,6 +5,7 @@ import re
 import shutil
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from conftest import BINARY, REPOSITORY, Cluster
@@ -68,3 +69,16 @@ def test_tutorial(private_cluster, tmp_path):
         path.write_text(actual)
     assert commands
     assert actual == tutorial
+
+    python_example = [sys.executable, REPOSITORY / "examples/python/questions.py"]
+    for example in (python_example, [Path(BINARY).with_name("examples") / "questions"]):
+        answers = subprocess.check_output([*example, private_cluster.addresses[0]], text=True)
+        assert answers.splitlines() == [
+            "by_customer: SP1=sorted SP2=delivered",
+            "by_order: SP2=delivered",
+            "by_depot: SP1=sorted",
+            "stuck: 1",
+            "AMS: 0",
+            "BER: 2",
+            "revenue: 19.50",
+        ]
