@@ -40,6 +40,7 @@ mod rewind;
 mod row_validator;
 mod runtime;
 mod stage;
+mod table_repair;
 mod term;
 mod write_load;
 
@@ -72,6 +73,7 @@ pub use rewind::rewind_database;
 pub use runtime::scheduling::ThreadClass;
 pub use runtime::workers::Workers;
 pub use stage::{Stage, StepResult};
+pub use table_repair::{RepairError, RepairStatistics, TableRepair, answer_repair_request};
 pub use term::{
     GENERATION_DISTANCE, TERM_LSN_GAP, get_election_lsn, is_same_generation, list_jumps,
 };
