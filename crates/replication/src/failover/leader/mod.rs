@@ -145,7 +145,7 @@ impl Leader {
         if state.members.rank.term == self.tracker.term && !state.is_copy {
             (self.tracker).record_stored_members(state.peer.node_id, state.members.rank.lsn);
         }
-        if state.term <= self.tracker.term && !(state.is_copy || state.is_empty) {
+        if state.term == self.tracker.term && !(state.is_copy || state.is_empty) {
             let participant = (state.peer.node_id, state.process_id);
             (self.tracker).record_answer(now, participant, call.started_at);
             self.node.confirm_read_barrier(now);
