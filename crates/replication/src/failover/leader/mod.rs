@@ -147,7 +147,7 @@ impl Leader {
             let participant = (state.peer.node_id, state.process_id);
             self.tracker.record_stored_members(participant, rank.lsn);
         }
-        if state.term <= self.tracker.term && !(state.is_copy || state.is_empty) {
+        if state.term == self.tracker.term && !(state.is_copy || state.is_empty) {
             let participant = (state.peer.node_id, state.process_id);
             (self.tracker).record_answer(now, participant, call.started_at);
             self.node.confirm_read_barrier(now);
