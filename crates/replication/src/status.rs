@@ -131,7 +131,7 @@ impl NodeStatus {
         let voters = self
             .membership
             .iter()
-            .flat_map(|membership| &membership.current.voters);
+            .flat_map(|membership| membership.current.list_peers());
         let peers = voters.chain(self.followers.iter().map(|follower| &follower.peer));
         let addresses = (peers.map(|peer| &peer.address))
             .chain(&self.upstream_address)
