@@ -1,7 +1,7 @@
 //! Turns the reports of followers into the commit LSN of a primary, and into its lag.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,8 +41,6 @@ struct Progress {
     may_append: bool,
     /// The voters that have stored the members of this term, until `may_append` is set.
     informed_voters: BTreeMap<NodeId, Participant>,
-    /// The voters that have reached this process by then, and so no clone of it at its address.
-    contacted_ids: BTreeSet<NodeId>,
     /// The members that no earlier member has stored yet, and the LSN of the frame that names each.
     /// An old disk of the primary would not learn of them, so they get no frames.
     unannounced: BTreeMap<NodeId, Lsn>,
@@ -89,7 +87,6 @@ impl QuorumTracker {
             pending_lsn: Some(first_lsn),
             may_append: false,
             informed_voters: BTreeMap::new(),
-            contacted_ids: BTreeSet::new(),
             unannounced: BTreeMap::new(),
             applicants: BTreeMap::new(),
             needs_review: false,
@@ -174,9 +171,6 @@ impl QuorumTracker {
     /// it is named in the next membership, and this returns the members of which one must store that.
     pub fn admit_follower(&self, follower: &Peer, lsn: Lsn) -> Result<(), Vec<Peer>> {
         let result = self.with_progress(|progress| {
-            if !progress.may_append && progress.logged.membership.has_vote(follower.node_id) {
-                progress.needs_review |= progress.contacted_ids.insert(follower.node_id);
-            }
             // It has got the frame that names it from an earlier member.
             (progress.unannounced)
                 .retain(|&id, named_lsn| id != follower.node_id || *named_lsn > lsn);
@@ -354,8 +348,7 @@ impl QuorumTracker {
         if !membership.is_synchronous() {
             // Each later election needs this primary once a quorum has stored its term, which a
             // follower does with the members. So one that is far behind delays no restart.
-            let informed = (progress.informed_voters.values().copied())
-                .filter(|(node_id, _)| progress.contacted_ids.contains(node_id));
+            let informed = progress.informed_voters.values().copied();
             progress.may_append |= own_lsn >= self.first_lsn
                 && has_quorum(&Vec::from_iter(informed.chain([self.primary])));
             if progress.may_append {

@@ -75,9 +75,18 @@ impl Leader {
         };
         let pending_reply =
             (victory.reply).map(|reply| PendingReply::new(now, change, reply, victory.is_removal));
+        let logged = (database.get_membership()).expect("the epoch frame holds a membership");
+        let is_change = |&count: &usize| {
+            (count, count == 0)
+                != (
+                    logged.membership.current.sync_follower_count,
+                    logged.membership.has_sync_opt_out,
+                )
+        };
         Self {
             handover: Handover::new(node.clone(), database.clone(), now),
-            configured_count: (node.options.sync_follower_count).filter(|_| victory.is_restart),
+            configured_count: (node.options.sync_follower_count)
+                .filter(|count| victory.is_restart && is_change(count)),
             first_served_lsn: tracker.first_lsn,
             database,
             node,
