@@ -39,8 +39,6 @@ struct Progress {
     pending_lsn: Option<Lsn>,
     /// Whether a quorum knows of this term, so that further frames may follow the epoch frame.
     may_append: bool,
-    /// The voters that have stored the members of this term, until `may_append` is set.
-    informed_voters: BTreeMap<NodeId, Participant>,
     /// The members that no earlier member has stored yet, and the LSN of the frame that names each.
     /// An old disk of the primary would not learn of them, so they get no frames.
     unannounced: BTreeMap<NodeId, Lsn>,
@@ -86,7 +84,6 @@ impl QuorumTracker {
             answers: BTreeMap::new(),
             pending_lsn: Some(first_lsn),
             may_append: false,
-            informed_voters: BTreeMap::new(),
             unannounced: BTreeMap::new(),
             applicants: BTreeMap::new(),
             needs_review: false,
@@ -127,7 +124,7 @@ impl QuorumTracker {
             has_changed |= follower.report.offers_vote != report.offers_vote;
             (follower.report, follower.received_at) = (report, now);
             if let Some(lsn) = report.members_lsn {
-                progress.record_stored_members(get_participant(voter), lsn);
+                progress.record_stored_members(voter.peer.node_id, lsn);
             }
             let state = (progress.pending_lsn, progress.may_append);
             self.advance_quorum(now, progress);
@@ -142,12 +139,9 @@ impl QuorumTracker {
         effect.unwrap_or(ReportEffect::None)
     }
 
-    /// Records that `participant`, in this term, has stored the members in the frame at `lsn`.
-    pub fn record_stored_members(&self, participant: Participant, lsn: Lsn) {
-        self.with_progress(|progress| {
-            progress.record_stored_members(participant, lsn);
-            progress.needs_review |= !progress.may_append;
-        });
+    /// Records that `node_id` has stored the members in the frame at `lsn` of this epoch.
+    pub fn record_stored_members(&self, node_id: NodeId, lsn: Lsn) {
+        self.with_progress(|progress| progress.record_stored_members(node_id, lsn));
     }
 
     /// Records that `participant` was in no later term when it answered a request sent at `sent_at`.
@@ -348,9 +342,9 @@ impl QuorumTracker {
         if !membership.is_synchronous() {
             // Each later election needs this primary once a quorum has stored its term, which a
             // follower does with the members. So one that is far behind delays no restart.
-            let informed = progress.informed_voters.values().copied();
-            progress.may_append |= own_lsn >= self.first_lsn
-                && has_quorum(&Vec::from_iter(informed.chain([self.primary])));
+            let lsns = self.list_values(progress, own_lsn, |report| report.members_lsn);
+            progress.may_append |=
+                find_reached_value(lsns, has_quorum).min(Some(own_lsn)) >= Some(self.first_lsn);
             if progress.may_append {
                 self.database.advance_quorum_lsn(self.first_lsn);
             }
@@ -407,12 +401,7 @@ impl Progress {
         self.list_announced().any(|peer| peer.node_id == node_id)
     }
 
-    fn record_stored_members(&mut self, participant: Participant, lsn: Lsn) {
-        let node_id = participant.0;
-        // No membership follows the epoch frame before `may_append`.
-        if !self.may_append && lsn >= self.logged.lsn && self.logged.membership.has_vote(node_id) {
-            self.informed_voters.insert(node_id, participant);
-        }
+    fn record_stored_members(&mut self, node_id: NodeId, lsn: Lsn) {
         if !self.unannounced.is_empty() && self.is_announced(node_id) {
             self.unannounced.retain(|_, named_lsn| *named_lsn > lsn);
         }

@@ -151,10 +151,8 @@ impl Leader {
     /// Takes the answer to `call`.
     pub fn handle_answer(&mut self, now: Duration, call: &StartedCall, state: &MemberState) {
         (self.handover.disk_probe).record_answer(now, call.started_at, state.peer.node_id);
-        let (term, rank) = (self.tracker.term, state.members.rank);
-        if rank.term == term && state.term <= term && !state.is_copy {
-            let participant = (state.peer.node_id, state.process_id);
-            self.tracker.record_stored_members(participant, rank.lsn);
+        if state.members.rank.term == self.tracker.term && !state.is_copy {
+            (self.tracker).record_stored_members(state.peer.node_id, state.members.rank.lsn);
         }
         if state.term == self.tracker.term && !(state.is_copy || state.is_empty) {
             let participant = (state.peer.node_id, state.process_id);
@@ -186,16 +184,14 @@ impl Leader {
         (self.database.get_membership()).expect("the epoch frame holds a membership")
     }
 
-    /// Asks the absent nodes for their terms, and the earlier members to store the new ones or this term.
+    /// Asks the absent nodes for their terms, and the earlier members to store the new ones.
     fn start_survey(&self, now: Duration, survey: &mut Survey) {
         let (members, mut addresses) = (self.node.get_members(), self.list_survey_addresses());
         let is_announced = |peer: &&Peer| self.tracker.is_announced(peer.node_id);
         let mut announced: Vec<Peer> = members.peers.iter().filter(is_announced).cloned().collect();
         // The primary itself is the one member that is never announced.
-        let is_term_unknown = members.is_required && !self.tracker.may_append();
-        let action = if is_term_unknown || announced.len() + 1 < members.peers.len() {
-            // The stream of a re-seed carries no members.
-            announced.retain(|peer| is_term_unknown || !self.is_live(peer.node_id));
+        let action = if announced.len() + 1 < members.peers.len() {
+            announced.retain(|peer| !self.is_live(peer.node_id));
             addresses.extend(self.node.list_addresses(&announced));
             Action::StoreMembers((*members).clone())
         } else {
