@@ -39,6 +39,8 @@ struct Progress {
     pending_lsn: Option<Lsn>,
     /// Whether a quorum knows of this term, so that further frames may follow the epoch frame.
     may_append: bool,
+    /// The voters that have stored the members of this term, until `may_append` is set.
+    informed_voters: BTreeMap<NodeId, Participant>,
     /// The members that no earlier member has stored yet, and the LSN of the frame that names each.
     /// An old disk of the primary would not learn of them, so they get no frames.
     unannounced: BTreeMap<NodeId, Lsn>,
@@ -84,6 +86,7 @@ impl QuorumTracker {
             answers: BTreeMap::new(),
             pending_lsn: Some(first_lsn),
             may_append: false,
+            informed_voters: BTreeMap::new(),
             unannounced: BTreeMap::new(),
             applicants: BTreeMap::new(),
             needs_review: false,
@@ -125,6 +128,9 @@ impl QuorumTracker {
             (follower.report, follower.received_at) = (report, now);
             if let Some(lsn) = report.members_lsn {
                 progress.record_stored_members(voter.peer.node_id, lsn);
+                if lsn >= self.first_lsn {
+                    progress.record_informed_voter(get_participant(voter));
+                }
             }
             let state = (progress.pending_lsn, progress.may_append);
             self.advance_quorum(now, progress);
@@ -142,6 +148,13 @@ impl QuorumTracker {
     /// Records that `node_id` has stored the members in the frame at `lsn` of this epoch.
     pub fn record_stored_members(&self, node_id: NodeId, lsn: Lsn) {
         self.with_progress(|progress| progress.record_stored_members(node_id, lsn));
+    }
+
+    /// Records that `participant` has stored this term as that of a primary, and is in no later one.
+    pub fn record_informed_voter(&self, participant: Participant) {
+        self.with_progress(|progress| {
+            progress.needs_review |= progress.record_informed_voter(participant);
+        });
     }
 
     /// Records that `participant` was in no later term when it answered a request sent at `sent_at`.
@@ -342,9 +355,9 @@ impl QuorumTracker {
         if !membership.is_synchronous() {
             // Each later election needs this primary once a quorum has stored its term, which a
             // follower does with the members. So one that is far behind delays no restart.
-            let lsns = self.list_values(progress, own_lsn, |report| report.members_lsn);
-            progress.may_append |=
-                find_reached_value(lsns, has_quorum).min(Some(own_lsn)) >= Some(self.first_lsn);
+            let informed = progress.informed_voters.values().copied();
+            progress.may_append |= own_lsn >= self.first_lsn
+                && has_quorum(&Vec::from_iter(informed.chain([self.primary])));
             if progress.may_append {
                 self.database.advance_quorum_lsn(self.first_lsn);
             }
@@ -399,6 +412,13 @@ impl Progress {
 
     fn is_announced(&self, node_id: NodeId) -> bool {
         self.list_announced().any(|peer| peer.node_id == node_id)
+    }
+
+    /// Returns whether this is new, and still matters.
+    fn record_informed_voter(&mut self, participant: Participant) -> bool {
+        !self.may_append
+            && self.logged.membership.has_vote(participant.0)
+            && self.informed_voters.insert(participant.0, participant) != Some(participant)
     }
 
     fn record_stored_members(&mut self, node_id: NodeId, lsn: Lsn) {

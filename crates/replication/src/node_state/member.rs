@@ -59,6 +59,9 @@ impl NodeState {
                         || database.has_required_log_damage()
                 }),
             is_resuming: shared.is_resuming(),
+            is_stalled: shared.get_halt().is_some()
+                || database
+                    .is_some_and(|database| database.get_disk_level() == DiskLevel::Critical),
             primary: record.primary.clone(),
             members: MemberList::clone(&self.get_members()),
             moved_peers,

@@ -142,6 +142,8 @@ pub struct MemberState {
     pub declines_role: bool,
     /// Whether it was the primary when it last stopped, and has found no successor since.
     pub is_resuming: bool,
+    /// Whether it appends no frames, because it has halted or its disk is full.
+    pub is_stalled: bool,
     /// The last primary or candidate that it knows.
     pub primary: Option<Peer>,
     /// The newest members that it knows.

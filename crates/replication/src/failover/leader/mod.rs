@@ -151,8 +151,14 @@ impl Leader {
     /// Takes the answer to `call`.
     pub fn handle_answer(&mut self, now: Duration, call: &StartedCall, state: &MemberState) {
         (self.handover.disk_probe).record_answer(now, call.started_at, state.peer.node_id);
-        if state.members.rank.term == self.tracker.term && !state.is_copy {
-            (self.tracker).record_stored_members(state.peer.node_id, state.members.rank.lsn);
+        let (term, rank) = (self.tracker.term, state.members.rank);
+        if rank.term == term && state.term <= term && !state.is_copy {
+            (self.tracker).record_stored_members(state.peer.node_id, rank.lsn);
+            // Any other voter reports that on its stream, which shows that this node's address leads
+            // to this process and not to a clone.
+            if state.is_stalled && state.primary_term == term {
+                (self.tracker).record_informed_voter((state.peer.node_id, state.process_id));
+            }
         }
         if state.term == self.tracker.term && !(state.is_copy || state.is_empty) {
             let participant = (state.peer.node_id, state.process_id);
@@ -184,13 +190,14 @@ impl Leader {
         (self.database.get_membership()).expect("the epoch frame holds a membership")
     }
 
-    /// Asks the absent nodes for their terms, and the earlier members to store the new ones.
+    /// Asks the absent nodes for their terms, and the earlier members to store the new ones or this term.
     fn start_survey(&self, now: Duration, survey: &mut Survey) {
         let (members, mut addresses) = (self.node.get_members(), self.list_survey_addresses());
         let is_announced = |peer: &&Peer| self.tracker.is_announced(peer.node_id);
         let mut announced: Vec<Peer> = members.peers.iter().filter(is_announced).cloned().collect();
         // The primary itself is the one member that is never announced.
-        let action = if announced.len() + 1 < members.peers.len() {
+        let is_term_unknown = members.is_required && !self.tracker.may_append();
+        let action = if is_term_unknown || announced.len() + 1 < members.peers.len() {
             announced.retain(|peer| !self.is_live(peer.node_id));
             addresses.extend(self.node.list_addresses(&announced));
             Action::StoreMembers((*members).clone())

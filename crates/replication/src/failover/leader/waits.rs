@@ -22,7 +22,8 @@ impl Leader {
             membership.current.sync_follower_count,
         );
         let timeout = self.node.options.timings.election_timeout;
-        let confirmed_time = self.tracker.get_confirmed_time(now);
+        let confirmed_time =
+            (self.tracker.get_confirmed_time(now)).filter(|_| self.tracker.may_append());
         let is_unconfirmed =
             confirmed_time.map_or(now - self.started_at, |time| time.get_age(now)) >= timeout;
         let is_absent_for_long = self
