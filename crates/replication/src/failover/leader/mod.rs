@@ -154,9 +154,7 @@ impl Leader {
         let (term, rank) = (self.tracker.term, state.members.rank);
         if rank.term == term && state.term <= term && !state.is_copy {
             (self.tracker).record_stored_members(state.peer.node_id, rank.lsn);
-            // Any other voter reports that on its stream, which shows that this node's address leads
-            // to this process and not to a clone.
-            if state.is_stalled && state.primary_term == term {
+            if state.primary_term == term {
                 (self.tracker).record_informed_voter((state.peer.node_id, state.process_id));
             }
         }
@@ -190,14 +188,26 @@ impl Leader {
         (self.database.get_membership()).expect("the epoch frame holds a membership")
     }
 
-    /// Asks the absent nodes for their terms, and the earlier members to store the new ones or this term.
+    /// Asks the absent nodes for their terms, and the earlier members to store the new ones.
     fn start_survey(&self, now: Duration, survey: &mut Survey) {
         let (members, mut addresses) = (self.node.get_members(), self.list_survey_addresses());
+        // A voter that can open a stream learns the term there, which shows that this node's address
+        // leads to this process. From a call it would also accept a clone that nobody can reach.
+        let is_uninformed = |state: &&MemberState| {
+            state.is_stalled
+                && state.primary_term < self.tracker.term
+                && self.tracker.has_vote(state.peer.node_id)
+        };
+        let answers = survey.get_answers().iter().filter(is_uninformed);
+        let uninformed = Vec::from_iter(answers.map(|state| state.peer.clone()));
+        if members.is_required && !self.tracker.may_append() && !uninformed.is_empty() {
+            let action = Action::StoreMembers((*members).clone());
+            return survey.ask_nodes(now, action, self.node.list_addresses(&uninformed));
+        }
         let is_announced = |peer: &&Peer| self.tracker.is_announced(peer.node_id);
         let mut announced: Vec<Peer> = members.peers.iter().filter(is_announced).cloned().collect();
         // The primary itself is the one member that is never announced.
-        let is_term_unknown = members.is_required && !self.tracker.may_append();
-        let action = if is_term_unknown || announced.len() + 1 < members.peers.len() {
+        let action = if announced.len() + 1 < members.peers.len() {
             announced.retain(|peer| !self.is_live(peer.node_id));
             addresses.extend(self.node.list_addresses(&announced));
             Action::StoreMembers((*members).clone())
