@@ -37,6 +37,9 @@ impl Declarations {
         if !self.0.is_empty()
             && let Some(status) = machine.get_status()
             && let Some(requests) = self.0.get_mut(&status.node_id)
+            && machine
+                .describe_member()
+                .is_some_and(|state| !state.is_copy)
         {
             requests.clear();
         }

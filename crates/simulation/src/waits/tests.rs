@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use waybill_engine::NodeId;
-use waybill_replication::{AdminCommand, Role};
+use waybill_replication::{AdminCommand, Role, WaitReason};
 
 use super::Waits;
 use crate::Check;
@@ -79,7 +79,7 @@ fn loss_is_declared_only_for_a_voter_that_has_not_acknowledged_a_change() -> Res
 }
 
 #[test]
-fn loss_is_declared_for_a_voter_that_has_not_acknowledged_the_promotion_of_a_non_voter() -> Result {
+fn voter_that_is_lost_after_the_promotion_of_a_non_voter_needs_no_declaration() -> Result {
     let mut cluster = create_cluster()?;
     let address = cluster.world.settings.format_address(SPARE);
     cluster.submit_to_primary(AdminCommand::RemoveVoter(address));
@@ -94,11 +94,9 @@ fn loss_is_declared_for_a_voter_that_has_not_acknowledged_the_promotion_of_a_non
     cluster.run_for(Duration::from_millis(500))?;
     destroy_disk(&mut cluster)?;
     cluster.machines[LOST].suspended_until = Duration::ZERO;
-    cluster.run_without_load_until("the primary has its lease", |cluster| {
-        (cluster.machines[SPARE].get_status()).is_some_and(|status| status.lag.is_zero())
-    })?;
-    assert_eq!(count_steps(&cluster, WaitKind::Voters), 1);
-    cluster.check_liveness()
+    cluster.check_recovery()?;
+    assert_eq!(count_steps(&cluster, WaitKind::Voters), 0);
+    Ok(())
 }
 
 #[test]
@@ -163,13 +161,14 @@ fn wait_is_asserted_after_a_refused_or_forgotten_declaration() -> Result {
         assert!(waits.by_kind.contains_key(&WaitKind::Voters));
 
         // To `waits`, this is a primary that stops waiting by itself.
-        cluster.submit_to_primary(AdminCommand::RemoveLostNode(lost_id.to_string()));
+        cluster.submit_command(PRIMARY, AdminCommand::RemoveLostNode(lost_id.to_string()));
         let result = poll_waits_for(&mut waits, &mut cluster, Duration::from_secs(1));
 
         assert_eq!(
             result.map_err(|violation| violation.check),
             Err(Check::RequiredWait),
-            "is_refused={is_refused}"
+            "is_refused={is_refused}: {}",
+            cluster.describe_nodes()
         );
     }
     Ok(())
@@ -228,13 +227,12 @@ fn lose_promoted_database(follower_count: usize, keeps_node_id: bool) -> Result<
 fn promotion_is_advised_and_forced_after_the_primary_has_lost_its_database() -> Result {
     for (follower_count, keeps_node_id) in [(1, true), (1, false), (2, true), (2, false)] {
         let mut cluster = lose_promoted_database(follower_count, keeps_node_id)?;
-        let progress = cluster.machines[PRIMARY].get_status().unwrap().progress;
-        let address = cluster.world.settings.format_address(LOST);
+        let wait = cluster.machines[PRIMARY].get_status().unwrap().wait;
         assert!(
-            progress.as_ref().is_some_and(|progress| {
-                progress.contains(&format!("{address} answers without a database"))
-                    && progress.contains("`waybill promote --accept-data-loss`")
-            }),
+            wait.is_some_and(|wait| wait.reason == WaitReason::LastPrimary
+                && wait
+                    .message
+                    .contains("`waybill promote --accept-data-loss`")),
             "follower_count={follower_count}, keeps_node_id={keeps_node_id}: {}",
             cluster.describe_nodes()
         );
