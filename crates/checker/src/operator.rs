@@ -135,8 +135,10 @@ impl Operator {
 fn list_awaited_members(info: &Info) -> impl Iterator<Item = (&str, SocketAddr)> {
     let is_for_members = ["voters", "followers"].contains(&info.get_text("wait_reason"));
     let members = info.get_text("wait_nodes").split(',');
-    members.filter(move |_| is_for_members).filter_map(|member| {
-        let (node_id, address) = member.split_once('@')?;
-        Some((node_id, address.parse().ok()?))
-    })
+    members
+        .filter(move |_| is_for_members)
+        .filter_map(|member| {
+            let (node_id, address) = member.split_once('@')?;
+            Some((node_id, address.parse().ok()?))
+        })
 }

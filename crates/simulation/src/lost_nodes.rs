@@ -119,7 +119,8 @@ impl Cluster {
             waits.insert(kind, nodes.list_lost_ids(membership.list_voters()));
         }
         let has_restarted = (nodes.0.iter()).all(|it| it.process_id != term_start.process_id);
-        if is_alone && !has_primary && (has_restarted || membership.list_voters().count() == 1) {
+        let may_be_old = !has_primary && (has_restarted || membership.list_voters().count() == 1);
+        if is_alone && (may_be_old || waits.contains_key(&WaitKind::Voters)) {
             // A follower stores the name of a new one, even if its log is behind.
             let lists = nodes.0.iter().map(|state| &state.members);
             let later_members = (lists.filter(|list| list.rank > log)).flat_map(|it| &it.peers);

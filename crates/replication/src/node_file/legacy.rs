@@ -76,7 +76,8 @@ pub fn decode_record(version: u32, bytes: &[u8]) -> postcard::Result<(u128, Node
     let mut record = stored.convert();
     if version >= 3 {
         // The voters before a pending change of an asynchronous primary may have promoted a node.
-        let ((term, voter_sets), rest): ((u64, Vec<Vec<Peer>>), _) = postcard::take_from_bytes(rest)?;
+        let ((term, voter_sets), rest): ((u64, Vec<Vec<Peer>>), _) =
+            postcard::take_from_bytes(rest)?;
         let is_trusted_copy = version == 4 && postcard::from_bytes(rest)?;
         if let Some((_, earlier_sets)) = voter_sets.split_last().filter(|_| term == record.term) {
             (earlier_sets.iter().flatten()).for_each(|peer| record.add_required_peer(peer));

@@ -28,7 +28,8 @@ const STEP_DELAY: Duration = Duration::from_secs(2);
 pub enum WaitKind {
     /// The other voters form no quorum, and the lost ones may have elected a primary.
     Voters,
-    /// A restarted primary that has acknowledged alone may lack commits that a lost follower holds.
+    /// A primary acknowledges alone. After its restart, a lost follower may hold commits that it
+    /// lacks. After the loss of its quorum, that follower may have been promoted.
     Followers,
     /// No earlier follower is left that could tell an old disk of the primary about a new one.
     NewFollower,
@@ -127,39 +128,18 @@ impl Waits {
                 (self.by_kind.entry(kind)).or_insert_with(|| Wait::new(kind, lost_ids, cluster));
             }
         }
-        let is_due = |(_, wait): &(&WaitKind, &Wait)| now >= wait.started_at + STEP_DELAY;
-        if let Some((&kind, _)) = self.by_kind.iter().find(is_due) {
-            self.end_wait(cluster, kind);
+        let is_due = |_: &WaitKind, wait: &mut Wait| now >= wait.started_at + STEP_DELAY;
+        let mut has_taken_step = false;
+        for (kind, wait) in self.by_kind.extract_if(.., is_due) {
+            // One restart can need declarations for several waits.
+            if kind.is_ended_by_declaration() || !has_taken_step {
+                has_taken_step |= wait.take_step(cluster, kind);
+            }
+        }
+        if has_taken_step {
+            *self = Self::new(now);
         }
         Ok(())
-    }
-
-    /// Takes the step for the wait `kind`, unless its precondition no longer holds or no declaration
-    /// may be repeated.
-    fn end_wait(&mut self, cluster: &mut Cluster, kind: WaitKind) {
-        let wait = self.by_kind.remove(&kind).expect("the wait is due");
-        let Some(required_ids) = cluster.list_required_waits().remove(&kind) else {
-            return;
-        };
-        let (mut lost_ids, mut name) = (&wait.lost_ids & &required_ids, kind.get_event_name());
-        if kind.is_ended_by_declaration() {
-            let (declarations, machines) = (&mut cluster.declarations, &cluster.machines);
-            lost_ids.retain(|&id| !declarations.list_recipients(id, machines).is_empty());
-            if lost_ids.is_empty() {
-                return;
-            }
-            if lost_ids.iter().all(|id| declarations.contains_node(id)) {
-                name = "declarations repeated";
-            }
-            for &node_id in &lost_ids {
-                declarations.submit_commands(node_id, machines, &mut cluster.world);
-            }
-        } else {
-            cluster.force_promotion();
-        }
-        cluster.world.has_override = true;
-        (cluster.world).record_event(name, format_args!("{lost_ids:?}"));
-        *self = Self::new(cluster.world.get_time());
     }
 }
 
@@ -214,6 +194,33 @@ impl Wait {
         }
     }
 
+    /// Takes the step for this wait of `kind`. Returns false if its precondition no longer holds, or
+    /// no declaration may be repeated.
+    fn take_step(&self, cluster: &mut Cluster, kind: WaitKind) -> bool {
+        let Some(required_ids) = cluster.list_required_waits().remove(&kind) else {
+            return false;
+        };
+        let (mut lost_ids, mut name) = (&self.lost_ids & &required_ids, kind.get_event_name());
+        if kind.is_ended_by_declaration() {
+            let (declarations, machines) = (&mut cluster.declarations, &cluster.machines);
+            lost_ids.retain(|&id| !declarations.list_recipients(id, machines).is_empty());
+            if lost_ids.is_empty() {
+                return false;
+            }
+            if lost_ids.iter().all(|id| declarations.contains_node(id)) {
+                name = "declarations repeated";
+            }
+            for &node_id in &lost_ids {
+                declarations.submit_commands(node_id, machines, &mut cluster.world);
+            }
+        } else {
+            cluster.force_promotion();
+        }
+        cluster.world.has_override = true;
+        (cluster.world).record_event(name, format_args!("{lost_ids:?}"));
+        true
+    }
+
     /// Returns whether the cluster has done nothing that a wait of `kind` forbids.
     fn is_kept(&self, kind: WaitKind, cluster: &Cluster, statuses: &[NodeStatus]) -> bool {
         let has_new_frames = cluster.world.model.get_last_entry().position.lsn > self.last_lsn;
@@ -221,7 +228,7 @@ impl Wait {
             // The connection of a destroyed follower can stay open until its timeout.
             (WaitKind::NewFollower, Some(index)) => (statuses[index].followers.iter())
                 .all(|follower| self.lost_ids.contains(&follower.peer.node_id)),
-            (WaitKind::Voters, Some(index)) => {
+            (WaitKind::Voters | WaitKind::Followers, Some(index)) => {
                 statuses[index].lag >= cluster.world.get_time() - self.started_at
             }
             _ => !has_new_frames,

@@ -161,6 +161,7 @@ fn wait_is_asserted_after_a_refused_or_forgotten_declaration() -> Result {
         assert!(waits.by_kind.contains_key(&WaitKind::Voters));
 
         // To `waits`, this is a primary that stops waiting by itself.
+        cluster.world.has_override = true;
         cluster.submit_command(PRIMARY, AdminCommand::RemoveLostNode(lost_id.to_string()));
         let result = poll_waits_for(&mut waits, &mut cluster, Duration::from_secs(1));
 

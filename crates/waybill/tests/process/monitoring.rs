@@ -7,8 +7,8 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use waybill_client::Connector;
 use waybill_faultfs::{Fault, Operation};
 
-use crate::harness::{ASYNCHRONOUS, 
-    Browser, Disk, Node, Proxy, Secrets, assert_contains, build_command, flip_bit,
+use crate::harness::{
+    ASYNCHRONOUS, Browser, Disk, Node, Proxy, Secrets, assert_contains, build_command, flip_bit,
     send_http_request, send_signal, wait_until,
 };
 
