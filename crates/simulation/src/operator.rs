@@ -45,8 +45,8 @@ impl Cluster {
         }
     }
 
-    /// Declares the voters lost whose addresses no machine has. A clone has enrolled under a new node
-    /// id and was destroyed then, and there may be no follower to replace it.
+    /// Declares the voters lost that no machine replaces at their addresses: a clone that has enrolled
+    /// under a new node id, or a node with `--no-vote` that was promoted.
     pub(crate) fn remove_surplus_voter(&mut self) -> Result {
         self.run_without_load_until("there is a primary", |cluster| {
             cluster.get_primary_membership().is_some()
@@ -54,8 +54,12 @@ impl Cluster {
         for _ in 0..MAX_REMOVAL_COUNT {
             let statuses = Vec::from_iter(self.machines.iter().filter_map(Machine::get_status));
             let is_destroyed = |peer: &&Peer| {
-                let is_machine = |index| self.world.settings.format_address(index) == peer.address;
-                !((0..self.machines.len()).any(is_machine)
+                let settings = &self.world.settings;
+                let is_successor = |index| {
+                    settings.format_address(index) == peer.address
+                        && settings.declining_index != Some(index)
+                };
+                !((0..self.machines.len()).any(is_successor)
                     || statuses.iter().any(|status| status.node_id == peer.node_id))
             };
             let membership = self.get_primary_membership();
