@@ -79,7 +79,7 @@ check_installations() {
     fi
 
     # The fault tools are not published.
-    cargo package --workspace --locked --exclude=waybill-{checker,cluster-driver,simulation,testkit}
+    cargo package --workspace --locked --exclude=waybill-{checker,cluster-driver,failover-model,simulation,testkit}
 
     mkdir "$work_directory/from-tarball"
     tar --extract --strip-components 1 --file "$tarball" --directory "$work_directory/from-tarball"
