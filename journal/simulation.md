@@ -118,58 +118,45 @@ seed 40241189 takes 136 s, mostly to encode manifests.
 ## The operator's steps
 
 Some clusters must wait for a node that a fault has destroyed, because the others cannot tell that from a partition. A run
-takes the runbook's step only for the waits below. `lost_nodes.rs` finds each precondition from the nodes that exist and their
-logs, votes and sets of followers. The wait begins once a node also advises the step, and each poll then asserts it. After the step, all
-checks apply as before: the history only grows, and all nodes converge on it.
+takes the runbook's step only for the waits below. `lost_nodes.rs` finds each precondition from the nodes that exist, their
+logs and processes, and the record of the faults. The wait begins once a node also reports its `WaitReason`, and each poll then asserts it. The step follows after 2 s.
+All checks then apply as before: the history only grows, and all nodes converge on it. Any other wait ends as a violation of `Progress`, and a forced epoch without a step violates `NoLoss`.
 
-| Wait | Precondition | Asserted | Step, and after how long | Limit per 100 seeds | Highest rate of a mode |
+| Wait | Precondition | Asserted | Step | Limit per 100 seeds | Highest rate of a mode |
 |---|---|---|---|---|---|
-| `Quorum` | The remaining synchronous voters can neither elect a primary nor replace a voter | No frame commits | `member remove --lost`, 2 s | 60 | 35 |
-| `Restart` | The newest set of a restarted primary has a lost follower | The same | The same | 45 | 18 |
-| `Promotion` | With k = 0 and no primary, a candidate or the last primary has restarted, and a voter or one of its followers is lost | The same | The same | 5 | 0.5 |
-| `NewFollower` | With k = 0 or one voter, all announced followers are lost | No follower streams | The same | 10 | 2 |
-| `VoterChange` | Over half of the earlier voting followers were lost before the primary had stored their acknowledgement of a change | The voters stay, and the primary's lag grows | The same, at the progress timeout of 120 s | 1 | Under 0.1 |
-| `Candidate` | With k = 0 and no primary, a node has voted for a lost candidate in a term without frames | No frame commits | `promote --accept-data-loss`, at that timeout | 1 | Under 0.1 |
+| `Voters` | The remaining voters form no quorum | No frame commits, or with k = 0 the primary's lag grows | `member remove --lost` | 60 | @Voters |
+| `Followers` | A primary that acknowledges alone has restarted or lost its quorum, and a follower is lost | The same | The same | 20 | @Followers |
+| `NewFollower` | With k = 0, the oldest followers are lost | No new follower streams | The same | 5 | @NewFollower |
+| `Majority` | Most synchronous voters are lost | No frame commits | `promote --accept-data-loss --without-majority` | 5 | @Majority |
+| `LastPrimary` | The disk on which a primary has acknowledged alone is lost, or from before its term | The same | The same | 20 | @LastPrimary |
+| `RepeatedOverride` | A node is in the term of a forced promotion that has no frame | The same, unless that promotion finishes | The same | 3 | @RepeatedOverride |
 
 The operator reads the reply to each declaration. It repeats one only to a node that has answered with an error or has restarted, and to none while the
-process that has committed it runs. The exception is a declared id that runs again from a snapshot: it can be enrolled and lost anew (`old-disks` 1900000369).
+process that has committed it runs. The exception is a declared id that runs again from a snapshot: it can be enrolled and lost anew.
 An independent reader (a model) found that an earlier version repeated every 3 s, so a cluster that ignored an accepted declaration could pass.
 Another found that no wait was asserted for an id that had ever been declared. Now only a declaration that a running process has accepted or not answered
-suspends the assertion, and none does for `Candidate`. A refused or forgotten one does not (`wait_is_asserted_after_a_refused_or_forgotten_declaration`).
-Repetitions are limited to 10 per 100 seeds; the highest measured rate is 1.
+suspends the assertion. A refused or forgotten one does not (`wait_is_asserted_after_a_refused_or_forgotten_declaration`).
+Repetitions are limited to 10 per 100 seeds. The limits apply to the seeds of `tests/seeds.rs`.
 
-At that timeout, a run also forces a promotion if no declaration can restore a quorum, or if an asynchronous primary is lost or has no database. It first asserts
-that no commit was acknowledged for 60 s, and that synchronous voters, or the followers of a primary without a database, advise the step. All forced promotions together
-may occur in 5 of 100 seeds. The limits apply to the seeds of `tests/seeds.rs`.
+The earlier protocol needed a history of the voters here, and an exemption for a change that may have settled. Both are gone with it.
 
-The promotion of a node without a vote is a change of voters too, [in the product](bug-switchover-during-voter-change.md) and in the precondition of `VoterChange`.
-The latter lacked it, so `old-disks` 3001006610 at ec95457 got no step for that wait, and failed with `Progress`.
+Four first guesses for the new protocol were wrong, and failed 15 of the first 3,200 seeds. None needed a change of the product.
 
-Three more errors of the simulation made six seeds fail at 2af8bbd and 155c122. None needed a change of the product.
+- Followers report an unfinished forced promotion while a slow one still runs.
+- One restart can need declarations for a voter and for a follower. The operator repeated the first to a node that refuses it, and never made the second.
+- After the loss of its quorum, a running primary with k = 0 also waits for its lost followers.
+- An emptied node with `--no-vote` does not replace the voter that a promotion had made of it.
 
-- **A membership that was never durable** counted as an earlier one (`random` 3201002500 and 3201005958). No node can know it.
-- **A change that may have settled** counted as pending, after a restart of the primary or a declaration. Advice for another reason then began a `VoterChange` wait, which the primary rightly did not keep
-  (`random` 3201003698 and 3201007670, `old-disks` 3300012503). Such a change now begins a wait only if a node reports one for a change of voters, and names no node that exists.
-  This is an exemption, and two independent readers (models) found its first version too wide. It no longer covers a declaration that is known to be refused, or other lost voters.
-  The check still misses a primary that ends a required wait without having reported it, after a restart on an older disk or a forgotten declaration. The data checks and `Progress` are unchanged.
-- **The operator added every node at once** after a restart with too few voters (`old-disks` 3300012875). The command for an existing voter could not commit, and kept the primary busy for the others. It now adds only the removed ones. In the product, such a redundant `member add` still delays other changes by 5 s.
-
-**One violation was not reproduced.** In a sweep at 66a8b10, `failover` 2802000237 had the message of the second error. The same binary passed that seed in eight runs alone
+**One violation was not reproduced.** In a sweep at 66a8b10, `failover` 2802000237 failed. The same binary passed that seed in eight runs alone
 and in two sweeps of its neighbours, so something outside the seed could change a run. It was [an address in the row cache](bug-simulation-depends-on-addresses.md).
 
-Two seeds of `old-disks` led to the last two rows. Both are historical, and `waits/tests.rs` has their histories.
+## Histories that fork
 
-- **1200005628 at 886052a:** the only earlier voting follower was emptied before it held a change of voters, so its replacement did not enroll.
-  The old node could be promoted alone, and after a second change the new voters could promote another in the same term.
-- **1305002819 at 62c4feb:** a candidate was emptied after the primary had voted for it. It may have won and acknowledged commits.
-  `primary_that_has_voted_for_a_lost_candidate_waits_for_a_forced_promotion` tests the advice.
+The model of the rows allows no loss, so the random simulation overrides only where no commit can be lost. `random_histories.rs` in the directed tests has no such model, and relies on `History` alone.
+It rolls back or clones one disk, or uses every override at any time, also on a healthy cluster. The cluster must then converge by the runbook.
 
-An independent reader (a model) found the first versions too loose. They had no limit and asserted no wait. A voter counted as holding a change only after
-a convergence, and a cluster that paused for 3 s had every named node declared lost. Two planted bugs now fail `waits/tests.rs`: a change that never settles
-(`Progress`), and one that settles after 20 s of silence (`RequiredWait`).
-
-Four first guesses of the preconditions were wrong. A synchronous primary admits a follower that no other has recorded. A follower's log can keep a membership that its primary has retired. After an uncommitted
-fall of k to 0, a promotion needs the voters of the synchronous memberships too. A primary refuses a second declaration while it logs the first.
+`History` also checks reads. A node's lag must cover every commit that it has not applied (`FreshRead`), and a `READ LATEST` must see each commit that was acknowledged before it (`LatestRead`).
+Such a read adds heartbeats, which could hide a missing one, so only a third of the simulation's seeds have them.
 
 ## Planted bugs
 
