@@ -253,6 +253,7 @@ impl Settings {
         self.sync_follower_count = count;
         while self.upstreams.iter().filter(|it| **it == Some(0)).count() < count.unwrap_or(0) {
             self.upstreams.push(Some(0));
+            self.declining_index = None;
         }
         self
     }
