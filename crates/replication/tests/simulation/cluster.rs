@@ -169,6 +169,11 @@ impl Cluster {
         }
     }
 
+    /// Holds back all bytes from one machine to another for `duration`. Zero ends such a delay.
+    pub fn block_route(&mut self, from_index: usize, to_index: usize, duration: Duration) {
+        (self.network).block_route(from_index, to_index, self.time.get_time() + duration);
+    }
+
     /// Declares that no node can detect the faults of the test, so that they may break `invariants`.
     pub fn permit_violations(&mut self, invariants: &[Invariant]) {
         self.permitted_violations.extend(invariants);

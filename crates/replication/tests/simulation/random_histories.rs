@@ -14,11 +14,12 @@ use waybill_cluster_driver::Invariant;
 use waybill_faultfs::FaultFileSystem;
 use waybill_replication::{AdminCommand, Role, State, WaitReason};
 
-use crate::cluster::{Cluster, PRIMARY};
+use crate::cluster::{Cluster, PRIMARY, TICK};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, PROMOTE_WITHOUT_MAJORITY, has_same_data};
 use crate::support::{format_put, submit_command};
 
 const MAX_NODE_COUNT: usize = 6;
+const MAX_PARTITION: Duration = Duration::from_secs(12);
 
 /// What can happen to disks, besides crashes.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -81,7 +82,7 @@ impl Run {
         let node_count = cluster.machines.len();
         let [index, other] = [(); 2].map(|()| self.random.random_range(0..node_count));
         let address = cluster.machines[other].options.advertise_address.clone();
-        let choice = self.random.random_range(0..24);
+        let choice = self.random.random_range(0..28);
         if std::env::var_os("WAYBILL_TRACE").is_some() {
             println!(
                 "{}\nchoice={choice} index={index} other={other}",
@@ -106,6 +107,8 @@ impl Run {
             17 => self.submit_to_primaries(AdminCommand::RemoveVoter(address)),
             18 => self.submit_to_primaries(AdminCommand::AddVoter(address)),
             19 => self.submit_to_primaries(AdminCommand::SetSyncFollowerCount(index % 3)),
+            20 => cluster.block_route(index, other, self.random.random_range(TICK..MAX_PARTITION)),
+            21..24 => self.partition_network(),
             _ => self.inject_disk_fault(index, other),
         }
         // Short times end in the middle of an election or a change.
@@ -121,6 +124,22 @@ impl Run {
         }
         self.commit_rows();
         (self.snapshots).push(self.cluster.machines[self.target].disk.clone_disk());
+    }
+
+    /// Splits the machines into two random sides, and ends all earlier partitions.
+    fn partition_network(&mut self) {
+        let duration = self.random.random_range(TICK..MAX_PARTITION);
+        let sides =
+            Vec::from_iter((self.cluster.machines.iter()).map(|_| self.random.random::<bool>()));
+        for (index, side) in sides.iter().enumerate() {
+            for (other_index, other_side) in sides.iter().enumerate() {
+                (self.cluster).block_route(
+                    index,
+                    other_index,
+                    duration * u32::from(side != other_side),
+                );
+            }
+        }
     }
 
     fn inject_disk_fault(&mut self, index: usize, other: usize) {
