@@ -19,7 +19,7 @@ pub struct Options {
     /// Proceed although an acknowledged commit may be lost.
     #[arg(long)]
     accept_data_loss: bool,
-    /// Proceed without a majority, and remove the voters that do not answer. Stop those permanently
+    /// Proceed without a majority, and take the votes of the nodes that do not answer. Stop those permanently
     /// first, or they can have a primary of their own.
     #[arg(long, requires = "accept_data_loss")]
     without_majority: bool,
