@@ -151,8 +151,12 @@ impl Leader {
     /// Takes the answer to `call`.
     pub fn handle_answer(&mut self, now: Duration, call: &StartedCall, state: &MemberState) {
         (self.handover.disk_probe).record_answer(now, call.started_at, state.peer.node_id);
-        if state.members.rank.term == self.tracker.term && !state.is_copy {
-            (self.tracker).record_stored_members(state.peer.node_id, state.members.rank.lsn);
+        let (term, rank) = (self.tracker.term, state.members.rank);
+        if rank.term == term && state.term <= term && !state.is_copy {
+            (self.tracker).record_stored_members(state.peer.node_id, rank.lsn);
+            if state.primary_term == term {
+                (self.tracker).record_informed_voter((state.peer.node_id, state.process_id));
+            }
         }
         if state.term == self.tracker.term && !(state.is_copy || state.is_empty) {
             let participant = (state.peer.node_id, state.process_id);
@@ -187,6 +191,19 @@ impl Leader {
     /// Asks the absent nodes for their terms, and the earlier members to store the new ones.
     fn start_survey(&self, now: Duration, survey: &mut Survey) {
         let (members, mut addresses) = (self.node.get_members(), self.list_survey_addresses());
+        // A voter that can open a stream learns the term there, which shows that this node's address
+        // leads to this process. From a call it would also accept a clone that nobody can reach.
+        let is_uninformed = |state: &&MemberState| {
+            state.is_stalled
+                && state.primary_term < self.tracker.term
+                && self.tracker.has_vote(state.peer.node_id)
+        };
+        let answers = survey.get_answers().iter().filter(is_uninformed);
+        let uninformed = Vec::from_iter(answers.map(|state| state.peer.clone()));
+        if members.is_required && !self.tracker.may_append() && !uninformed.is_empty() {
+            let action = Action::StoreMembers((*members).clone());
+            return survey.ask_nodes(now, action, self.node.list_addresses(&uninformed));
+        }
         let is_announced = |peer: &&Peer| self.tracker.is_announced(peer.node_id);
         let mut announced: Vec<Peer> = members.peers.iter().filter(is_announced).cloned().collect();
         // The primary itself is the one member that is never announced.
