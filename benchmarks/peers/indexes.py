@@ -119,6 +119,13 @@ def generate_scan(row_count: int) -> dict[str, Any]:
     }
 
 
+def encode_request(words: list[str]) -> bytes:
+    return (f"*{len(words)}\r\n" + "".join(f"${len(w)}\r\n{w}\r\n" for w in words)).encode()
+
+
+PING = encode_request(["PING"])
+
+
 def encode_scan(row_count: int) -> bytes:
     key, scan_time, scanner, status, depot = generate_scan(row_count).values()
     scan_time, place = scan_time.isoformat(), f"status {status} depot {depot}"
@@ -127,7 +134,7 @@ def encode_scan(row_count: int) -> bytes:
         f"INCR shipments {key} scan_count 1 IF shipments {key} last_scan LT {scan_time} 1 "
         f"UPDATE shipments {key} 4 {place} last_scan {scan_time} idle_since {scan_time}"
     ).split()
-    return (f"*{len(words)}\r\n" + "".join(f"${len(w)}\r\n{w}\r\n" for w in words)).encode()
+    return encode_request(words)
 
 
 def send_scans(port: int, connection_count: int, row_count: int, seconds: int) -> int:
@@ -156,6 +163,7 @@ class Waybill:
 
     def create_tables(self) -> None:
         self.client = Client(self.cluster.addresses)
+        self.socket = socket.create_connection(("127.0.0.1", self.options.port))
         self.client.create_table(SHIPMENTS)
         self.client.create_table(EVENTS)
 
@@ -192,6 +200,14 @@ class Waybill:
 
     def find_rows(self, index: str, values: list[str]) -> list[Any]:
         return self.client.find(Find(SHIPMENTS, index=index, equal=values))
+
+    def receive_rows(self, index: str, values: list[str]) -> None:
+        """Receives the reply to the request of `find_rows`, up to that to a following `PING`."""
+        arguments = Find(SHIPMENTS, index=index, equal=values).encode_arguments()
+        self.socket.sendall(encode_request(["READ", *map(bytes.decode, arguments)]) + PING)
+        tail = b""
+        while not tail.endswith(b"+PONG\r\n"):
+            tail = tail[-8:] + self.socket.recv(1 << 16)[-8:]
 
     def convert_row(self, row: Any) -> tuple[Any, ...]:
         return (row.key.decode(), *astuple(row.value))
@@ -269,10 +285,11 @@ class Postgres:
         self.connection.execute("VACUUM ANALYZE shipments")
 
     def find_rows(self, index: str, values: list[str]) -> list[Any]:
+        return list(self.receive_rows(index, values).fetchall())
+
+    def receive_rows(self, index: str, values: list[str]) -> Any:
         condition = " AND ".join(f"{column} = %s" for column in INDEXES[index])
-        return self.connection.execute(
-            f"SELECT * FROM shipments WHERE {condition}", values
-        ).fetchall()
+        return self.connection.execute(f"SELECT * FROM shipments WHERE {condition}", values)
 
     def convert_row(self, row: Any) -> tuple[Any, ...]:
         return tuple(v.astimezone(timezone.utc) if isinstance(v, datetime) else v for v in row)
@@ -308,33 +325,38 @@ def measure_python_scans(system: Waybill | Postgres, thread_count: int) -> float
         return float(sum(pool.map(run_thread, scanners)) / system.options.seconds)
 
 
-def measure_questions(system: Waybill | Postgres) -> Iterator[tuple[str, float, list[Any]]]:
-    """Yields the name, the median time in ms and the answer of each question."""
-    questions: dict[str, tuple[Any, ...]] = {
-        name: (system.find_rows, *arguments) for name, arguments in ROW_QUESTIONS.items()
-    }
-    questions |= {"stuck_count": (system.count_stuck,), "depot_counts": (system.count_by_depot,)}
-    for name, (function, *arguments) in questions.items():
-        answer = function(*arguments)
-        times = [measure_seconds(function, *arguments) for _ in range(15)]
-        answer = sorted(map(system.convert_row, answer)) if name in ROW_QUESTIONS else answer
-        yield name, 1000 * statistics.median(times), answer
+def measure_median_ms(function: Callable[..., object], *arguments: object) -> float:
+    return 1000 * statistics.median(measure_seconds(function, *arguments) for _ in range(15))
+
+
+def measure_questions(system: Waybill | Postgres) -> Iterator[tuple[str, float, int, list[Any]]]:
+    """Yields the name, the median time in ms, the row count and the answer of each question."""
+    for name, arguments in ROW_QUESTIONS.items():
+        row_count = len(system.find_rows(*arguments))
+        yield f"{name}_received", measure_median_ms(system.receive_rows, *arguments), row_count, []
+        milliseconds = measure_median_ms(system.find_rows, *arguments)
+        rows = sorted(map(system.convert_row, system.find_rows(*arguments)))
+        yield name, milliseconds, row_count, [hashlib.sha256(repr(rows).encode()).digest()]
+        # They would lengthen the garbage collections of the next question.
+        del rows
+    for name, count in ("stuck_count", system.count_stuck), ("depot_counts", system.count_by_depot):
+        counts = count()
+        yield name, measure_median_ms(count), sum(counts), counts
 
 
 def measure_system(
-    system: Waybill | Postgres, digests: dict[str, str]
+    system: Waybill | Postgres, answers: dict[str, list[Any]]
 ) -> Iterator[tuple[str, float, object]]:
-    """Yields each figure, its value and a detail. `digests` has the other system's answers."""
+    """Yields each figure, its value and a detail. `answers` has those of the other system."""
     options = system.options
     system.create_tables()
     system.import_file(options.directory / "shipments.csv")
     yield "index_builds_s", measure_seconds(system.create_indexes), ""
     system.settle()
-    for name, milliseconds, answer in measure_questions(system):
-        digest = hashlib.sha256(repr(answer).encode()).hexdigest()
-        if digests.setdefault(name, digest) != digest:
+    for name, milliseconds, row_count, answer in measure_questions(system):
+        if answers.setdefault(name, answer) != answer:
             raise RuntimeError(f"the answers to {name} differ")
-        yield f"{name}_ms", milliseconds, len(answer) if name in ROW_QUESTIONS else sum(answer)
+        yield f"{name}_ms", milliseconds, f"{row_count} rows"
     yield "scans_per_s", system.run_scans(options.seconds), f"{options.connections} connections"
     yield "python_scans_per_s", measure_python_scans(system, 16), "16 threads"
     with ThreadPoolExecutor(1) as pool:
@@ -345,9 +367,8 @@ def measure_system(
         while not duration.done():
             rates.append(system.run_scans(3))
     yield "import_s", duration.result(), f"beside {statistics.mean(rates):.0f} scans/s"
-    for name, milliseconds, answer in measure_questions(system):
-        row_count = len(answer) if name in ROW_QUESTIONS else sum(answer)
-        yield f"{name}_after_import_ms", milliseconds, row_count
+    for name, milliseconds, row_count, _ in measure_questions(system):
+        yield f"{name}_after_import_ms", milliseconds, f"{row_count} rows"
 
 
 def main() -> None:
@@ -359,7 +380,7 @@ def main() -> None:
     parser.add_argument("--rows", type=int, default=1_000_000, help="shipments at the start")
     parser.add_argument("--manifest-rows", type=int, default=1_080_000, help="default: 200 MB")
     parser.add_argument("--connections", type=int, default=300)
-    parser.add_argument("--jobs", type=int, default=6, help="processes or threads that send scans")
+    parser.add_argument("--jobs", type=int, default=10, help="processes or threads that send scans")
     parser.add_argument("--seconds", type=int, default=20)
     parser.add_argument("--port", type=int, default=24300)
     options = parser.parse_args()
@@ -373,14 +394,14 @@ def main() -> None:
     ):
         write_file(options.directory / name, rows)
     settings = Settings(options.directory, options.port, 0, [], options.waybill)
-    digests: dict[str, str] = {}
+    answers: dict[str, list[Any]] = {}
     print("round,system,figure,value,detail")
     for round_index, name in itertools.product(range(options.rounds), options.systems.split(",")):
         system = {"waybill": Waybill, "postgres": Postgres}[name](settings, options)
         try:
             system.cluster.destroy()
             system.cluster.start_nodes()
-            for figure, value, detail in measure_system(system, digests):
+            for figure, value, detail in measure_system(system, answers):
                 print(f"{round_index},{name},{figure},{value:.2f},{detail}", flush=True)
         finally:
             system.cluster.destroy()

@@ -13,7 +13,7 @@ use waybill_protocol::{RequestParser, encode_request};
 use waybill_query::{Page, Plan, ReadSource, RowSink, WorkBudget};
 use waybill_store::{IoMode, ReadError};
 
-const PHRASES: &str = "INDEX plain,INDEX unique,INDEX plain EQ 1,EQ 2,PREFIX,FROM,BEFORE,WHERE n,WHERE s,COLUMNS,COLUMNS 1 s,REV,CURSOR,LIMIT,\
+const PHRASES: &str = "INDEX plain,INDEX unique,INDEX plain EQ 1,EQ 2,PREFIX,FROM,BEFORE,WHERE n,WHERE s,COLUMNS,COLUMNS 1 s,TUPLES,REV,CURSOR,LIMIT,\
     COUNT,EQ,NE,LT,GE,n,s,a,b,a/,0,1,2,-1,-9223372036854775808,18446744073709551615";
 
 static VIEW: LazyLock<Arc<View>> = LazyLock::new(|| {
@@ -42,9 +42,9 @@ struct RowList(Vec<Vec<u8>>);
 impl RowSink for RowList {
     type Error = ReadError;
 
-    fn add_row(&mut self, key: &[u8], _: u64, row: &[u8]) -> Result<(), ReadError> {
+    fn add_row(&mut self, key: &[u8], _: u64, row: &[u8]) -> Result<usize, ReadError> {
         self.0.push([key, row].concat());
-        Ok(())
+        Ok(key.len() + row.len())
     }
 
     fn record_work(&mut self, _: usize) -> Result<(), ReadError> {

@@ -1,10 +1,20 @@
 """`Find`, `Count` and indexes against a cluster."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, make_dataclass, replace
 
 import pytest
 
-from waybill import Client, ConflictError, Count, Find, Index, ServerError, Table, Transaction
+from waybill import (
+    Client,
+    ColumnTypeError,
+    ConflictError,
+    Count,
+    Find,
+    Index,
+    ServerError,
+    Table,
+    Transaction,
+)
 
 EXAMINED_ROW_LIMIT = 100_000
 
@@ -61,6 +71,11 @@ def test_bad_arguments_name_their_cause(cluster):
             client.find(Find(Table(parcels.name, Misspelled)))
         with pytest.raises(TypeError, match=r"got 1\.5"):
             client.count(Find(parcels, where=[("grams", "EQ", 1.5)]))
+        client.commit(Transaction().put(parcels, "a", Parcel(1)))
+        with pytest.raises(ColumnTypeError, match="column depot of row b'a'"):
+            client.find(Find(Table(parcels.name, make_dataclass("Placed", [("depot", str)]))))
+        keys = Table(parcels.name, make_dataclass("Empty", []))
+        assert [row.key for row in client.find(Find(keys))] == [b"a"]
         with pytest.raises(ValueError, match="limit=5"):
             client.count(Find(parcels, limit=5))
 

@@ -12,8 +12,8 @@ pub const MAX_REPLY_BYTES: usize = 64 << 20;
 pub const MAX_EXAMINED_ROW_COUNT: usize = 100_000;
 /// The length of the examined rows after which a `FIND` returns a cursor.
 pub const MAX_EXAMINED_BYTES: usize = 64 << 20;
-/// The length of the returned rows after which a `FIND` returns a cursor.
-pub const MAX_FOUND_BYTES: usize = 16 << 20;
+/// The encoded length of the returned rows after which a `FIND` returns a cursor.
+pub const MAX_FOUND_BYTES: usize = 32 << 20;
 /// Maximum number of `WHERE` conditions of a `FIND`.
 pub const MAX_CONDITION_COUNT: usize = 64;
 /// Maximum length of a commit id.

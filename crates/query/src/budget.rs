@@ -10,7 +10,7 @@ pub struct WorkBudget {
     pub examined_row_count: usize,
     /// Their total length.
     pub examined_bytes: usize,
-    /// The total length of the rows that it may return.
+    /// The total length that the returned rows may have in the sink.
     pub found_bytes: usize,
 }
 

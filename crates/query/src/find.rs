@@ -9,7 +9,7 @@ use waybill_store::{IoMode, LOOKUP_BATCH_LENGTH, ReadError, Row};
 use crate::cursor::KeyOrder;
 use crate::plan::create_scan_options;
 use crate::ranges::{IndexRange, bind_index_range, bind_key_range};
-use crate::selection::Selection;
+use crate::selection::{SelectedColumn, Selection};
 use crate::{ReadSource, RowSink, WorkBudget};
 
 /// The work of passing one key in a scan, beyond that of its bytes.
@@ -28,6 +28,7 @@ pub struct FindPlan<'a> {
     row_keys: Option<KeyRange<'a>>,
     order: KeyOrder,
     selection: Selection<'a>,
+    returns_tuples: bool,
     /// The maximum row count, or `None` if the rows are only counted.
     pub limit: Option<usize>,
 }
@@ -67,12 +68,18 @@ impl<'a> FindPlan<'a> {
             row_keys,
             order,
             selection,
+            returns_tuples: find.returns_tuples,
             limit: find.limit.map(|limit| limit as usize),
         })
     }
 
     pub(crate) fn get_table(&self) -> &'a Table {
         self.table
+    }
+
+    /// Returns the columns of each tuple by ascending id, or `None` if the rows name their columns.
+    pub fn get_tuple_columns(&self) -> Option<&[SelectedColumn]> {
+        self.returns_tuples.then_some(&self.selection.columns)
     }
 
     /// Passes the rows of one page to `sink`, unless they are only counted.
@@ -90,19 +97,20 @@ impl<'a> FindPlan<'a> {
             page: Page::default(),
             buffer: Vec::new(),
         };
-        match self.index.filter(|index| self.needs_rows(index)) {
-            Some(index) => builder.look_up_entries(index)?,
-            None => builder.scan_range()?,
+        let only_counts = self.limit.is_none() && !self.selection.has_conditions();
+        match self.index {
+            Some(index) if !only_counts || self.needs_rows(index) => {
+                builder.look_up_entries(index)?
+            }
+            _ if only_counts => builder.count_keys()?,
+            _ => builder.scan_rows()?,
         }
         Ok(builder.page)
     }
 
-    /// Returns `false` if the result is the number of entries.
+    /// Returns `false` if each entry in the range stands for a row in it.
     fn needs_rows(&self, index: &Index) -> bool {
-        self.limit.is_some()
-            || self.selection.has_conditions()
-            || self.row_keys.is_some()
-            || index.status.accuracy != Accuracy::Exact
+        self.row_keys.is_some() || index.status.accuracy != Accuracy::Exact
     }
 
     /// Returns the number of keys that the page needs if none is stale. It sizes the disk reads.
@@ -121,18 +129,37 @@ struct PageBuilder<'a, S> {
 }
 
 impl<'a, S: RowSink> PageBuilder<'a, S> {
-    /// Examines the rows of the table, or counts the entries of the index.
-    fn scan_range(&mut self) -> Result<(), S::Error> {
+    /// Counts the rows of the table, or the entries of the index.
+    fn count_keys(&mut self) -> Result<(), S::Error> {
+        self.scan_range(|builder, _, _, _| {
+            builder.page.row_count += 1;
+            Ok(())
+        })
+    }
+
+    fn scan_rows(&mut self) -> Result<(), S::Error> {
+        self.scan_range(Self::add_row_if_selected)
+    }
+
+    #[inline]
+    fn scan_range(
+        &mut self,
+        examine_row: impl Fn(&mut Self, &[u8], u64, &[u8]) -> Result<(), S::Error>,
+    ) -> Result<(), S::Error> {
         let (FindPlan { range, order, .. }, limit) = (self.plan, self.plan.estimate_key_count());
         let Some(scan) = create_scan_options(range, order.is_reverse, limit) else {
             return Ok(());
         };
         let (ReadSource { view, io_mode }, mut result) = (self.source, Ok(()));
         view.scan(order.source, scan, io_mode, |key, version, row| {
-            result = (self.charge_work(STEP_WORK_BYTES, key.len() + row.len()))
-                .and_then(|()| self.add_row_if_selected(key, version, row));
+            if let Err(error) = (self.charge_work(STEP_WORK_BYTES, key.len() + row.len()))
+                .and_then(|()| examine_row(self, key, version, row))
+            {
+                result = Err(error);
+                return ControlFlow::Break(());
+            }
             // A scan that ends by its own limit can enter the row cache.
-            match result.is_err() || (self.end_page_if_full(key) && self.page.row_count < limit) {
+            match self.end_page_if_full(key) && self.page.row_count < limit {
                 true => ControlFlow::Break(()),
                 false => ControlFlow::Continue(()),
             }
@@ -246,8 +273,8 @@ impl<'a, S: RowSink> PageBuilder<'a, S> {
         self.page.row_count += 1;
         if self.plan.limit.is_some() {
             let row = selection.project_row(row, &mut self.buffer);
-            self.budget.charge_found_row(key.len() + row.len());
-            self.sink.add_row(key, version, row)?;
+            self.budget
+                .charge_found_row(self.sink.add_row(key, version, row)?);
         }
         Ok(())
     }
@@ -257,8 +284,13 @@ impl<'a, S: RowSink> PageBuilder<'a, S> {
     fn end_page_if_full(&mut self, position: &[u8]) -> bool {
         let is_full = self.budget.is_exhausted() || self.plan.limit == Some(self.page.row_count);
         if is_full {
-            self.page.cursor = Some(self.plan.order.encode_cursor(position));
+            self.end_page(position);
         }
         is_full
+    }
+
+    #[cold]
+    fn end_page(&mut self, position: &[u8]) {
+        self.page.cursor = Some(self.plan.order.encode_cursor(position));
     }
 }

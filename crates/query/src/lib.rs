@@ -13,6 +13,7 @@ mod selection;
 pub use budget::WorkBudget;
 pub use find::{FindPlan, Page};
 pub use plan::{GetPlan, Plan, ScanPlan};
+pub use selection::SelectedColumn;
 
 use waybill_engine::View;
 use waybill_store::{IoMode, ReadError};
@@ -31,8 +32,8 @@ pub trait RowSink {
     /// The reason for which a query has ended early.
     type Error: From<ReadError>;
 
-    /// Adds the next row. [`waybill_engine::decode_row`] yields the typed values of `row`.
-    fn add_row(&mut self, key: &[u8], version: u64, row: &[u8]) -> Result<(), Self::Error>;
+    /// Adds the next row, and returns its length in the result. [`waybill_engine::decode_row`] yields the typed values of `row`.
+    fn add_row(&mut self, key: &[u8], version: u64, row: &[u8]) -> Result<usize, Self::Error>;
 
     /// Reports work that may have yielded no row, as the bytes that a scan would copy in that time.
     fn record_work(&mut self, work_bytes: usize) -> Result<(), Self::Error>;

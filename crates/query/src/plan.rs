@@ -108,7 +108,7 @@ impl ScanPlan<'_> {
         };
         let mut result = Ok(());
         let visit = |key: &[u8], version, row: &[u8]| match sink.add_row(key, version, row) {
-            Ok(()) => ControlFlow::Continue(()),
+            Ok(_) => ControlFlow::Continue(()),
             Err(error) => {
                 result = Err(error);
                 ControlFlow::Break(())

@@ -1,7 +1,7 @@
 //! The `WHERE` conditions and the `COLUMNS` of a `FIND`.
 
-use waybill_engine::{Table, Value, append_column, decode_row, get_column};
-use waybill_protocol::{Comparison, Error, Find};
+use waybill_engine::{ColumnId, Table, Value, append_column, decode_row, get_column};
+use waybill_protocol::{ColumnType, Comparison, Error, Find, Quoted};
 
 struct BoundCondition<'a> {
     column_id: usize,
@@ -9,11 +9,23 @@ struct BoundCondition<'a> {
     value: Value<'a>,
 }
 
+/// One of the `COLUMNS` of a query.
+#[derive(Clone, Copy, Debug)]
+pub struct SelectedColumn {
+    /// The id in stored rows.
+    pub id: ColumnId,
+    /// The type of the values.
+    pub column_type: ColumnType,
+    /// The index among the `COLUMNS`.
+    pub position: usize,
+}
+
 /// Which of the examined rows a query returns, and which of their columns.
 pub(crate) struct Selection<'a> {
     conditions: Vec<BoundCondition<'a>>,
-    /// Sorted. `None` selects all columns.
-    column_ids: Option<Vec<usize>>,
+    /// Those of `COLUMNS`, by ascending id.
+    pub columns: Vec<SelectedColumn>,
+    omits_columns: bool,
 }
 
 impl<'a> Selection<'a> {
@@ -26,17 +38,38 @@ impl<'a> Selection<'a> {
                 value: column.parse_value(condition.value)?,
             })
         });
-        let bind_columns = |names: &[&[u8]]| {
-            let ids = names.iter().map(|name| Ok(table.find_column(name, 0)?.0));
-            let mut ids = ids.collect::<Result<Vec<_>, Error>>()?;
-            ids.sort_unstable();
-            ids.dedup();
-            Ok::<_, Error>(ids)
-        };
-        let column_ids = find.columns.as_deref().map(bind_columns).transpose()?;
+        let names = find.columns.iter().flatten();
+        let columns = names
+            .map(|name| table.find_column(name, 0))
+            .collect::<Result<Vec<_>, _>>()?;
+        let mut columns = Vec::from_iter(columns.into_iter().enumerate().map(
+            |(position, (id, column))| {
+                let column_type = column.column_type;
+                SelectedColumn {
+                    id,
+                    column_type,
+                    position,
+                }
+            },
+        ));
+        columns.sort_unstable_by_key(|column| column.id);
+        if let Some([column, _]) = columns
+            .array_windows()
+            .find(|[left, right]| left.id == right.id)
+        {
+            let name = find.columns.iter().flatten().nth(column.position);
+            let name = Quoted(name.expect("the position is that of a name"));
+            return Err(Error::invalid(format_args!("column {name} is given twice")));
+        }
+        if find.returns_tuples && find.columns.is_none() {
+            return Err(Error::invalid(
+                "TUPLES needs COLUMNS, which orders the values",
+            ));
+        }
         Ok(Self {
             conditions: conditions.collect::<Result<_, Error>>()?,
-            column_ids: column_ids.filter(|ids| ids.len() < table.iter_columns().count()),
+            omits_columns: find.columns.is_some() && columns.len() < table.iter_columns().count(),
+            columns,
         })
     }
 
@@ -55,11 +88,13 @@ impl<'a> Selection<'a> {
     /// Returns the selected columns of `row`, as a row that may be stored in `buffer`.
     #[inline]
     pub fn project_row<'r>(&self, row: &'r [u8], buffer: &'r mut Vec<u8>) -> &'r [u8] {
-        let Some(column_ids) = &self.column_ids else {
+        if !self.omits_columns {
             return row;
-        };
+        }
+        let is_selected =
+            |id: &ColumnId| (self.columns.binary_search_by_key(id, |column| column.id)).is_ok();
         buffer.clear();
-        for (id, value) in decode_row(row).filter(|(id, _)| column_ids.binary_search(id).is_ok()) {
+        for (id, value) in decode_row(row).filter(|(id, _)| is_selected(id)) {
             append_column(buffer, id, value);
         }
         buffer

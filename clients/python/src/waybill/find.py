@@ -77,13 +77,14 @@ class Find(Query[Page[T]]):
         return arguments
 
     def encode_arguments(self) -> list[bytes]:
-        names = self.table.column_names
+        names = self.table.list_encoded_columns()
         limit = encode_integer(_MAX_LIMIT if self.limit is None else self.limit)
-        return [*self.encode_selection(), b"COLUMNS", b"%d" % len(names), *names, b"LIMIT", limit]
+        columns = [b"COLUMNS", b"%d" % len(names), *names, b"TUPLES"]
+        return [*self.encode_selection(), *columns, b"LIMIT", limit]
 
     def decode_result(self, reply: Any) -> Page[T]:
         cursor, rows = reply
-        return Page(list(map(self.table.decode_row, rows)), cursor and cursor.decode())
+        return Page(self.table.decode_tuples(rows), cursor and cursor.decode())
 
     def continue_after(self, page: Page[T]) -> Find[T] | None:
         """Returns the query for the rows that `page` lacks, or `None` if it is complete."""

@@ -15,6 +15,8 @@ T = TypeVar("T")
 Key = str | bytes
 """A key or a commit id. Text is encoded as UTF-8."""
 
+_DECODED_BATCH_LENGTH = 256
+
 
 def encode_key(key: Key) -> bytes:
     try:
@@ -153,6 +155,36 @@ class Table(Generic[T]):
                 location = f"column {name.decode()} of row {key!r} in table {self.name}"
                 raise ColumnTypeError(f"cannot convert {location}: {error}") from None
         return Row(key, version, self._create_value(*values))
+
+    def list_encoded_columns(self) -> list[bytes]:
+        """Returns the names of the fields, in the order that `decode_tuples` expects."""
+        return [name for name, _, _ in self._decoders]
+
+    def decode_tuples(self, tuples: list[Any]) -> list[Row[T]]:
+        """Converts rows that are a key, a version and one value for each field."""
+        rows: list[Row[T]] = []
+        # Most loops over a column run in C. A batch stays in the CPU cache.
+        for start in range(0, len(tuples), _DECODED_BATCH_LENGTH):
+            batch = tuples[start : start + _DECODED_BATCH_LENGTH]
+            keys, versions, *columns = zip(*batch, strict=True)
+            try:
+                fields = [
+                    [None if text is None else decode(text) for text in texts]
+                    if is_optional
+                    else list(map(decode, texts))
+                    for (_, decode, is_optional), texts in zip(self._decoders, columns, strict=True)
+                ]
+            except (AttributeError, TypeError, ValueError):
+                # This raises the error that names the row and the column.
+                for key, version, *texts in batch:
+                    stored = dict(zip(self.list_encoded_columns(), texts, strict=True))
+                    self.decode_row((key, version, stored))
+                raise
+            if fields:
+                rows += map(Row, keys, versions, map(self._create_value, *fields))
+            else:
+                rows += map(Row, keys, versions, (self._create_value() for _ in batch))
+        return rows
 
     def decode_columns(self, columns: Mapping[bytes, bytes | None]) -> dict[str, Value | None]:
         """Converts those of `columns` that are fields. `None` is null."""

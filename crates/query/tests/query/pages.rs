@@ -139,7 +139,7 @@ fn columns_select_values_but_not_rows() {
     primary.commit("COMMIT - PUT t a 2 n 1 s x PUT t b 1 s y");
     let view = primary.database.get_view();
     assert_eq!(find_rows(&view, "t COLUMNS 1 n"), ["a=1", "b="]);
-    assert_eq!(find_rows(&view, "t COLUMNS 2 s s WHERE n EQ 1"), ["a=x"]);
+    assert_eq!(find_rows(&view, "t COLUMNS 1 s WHERE n EQ 1"), ["a=x"]);
     assert_eq!(find_rows(&view, "t COLUMNS 2 s n"), ["a=1,x", "b=y"]);
 }
 
@@ -164,6 +164,8 @@ fn errors_name_their_cause() {
         ("t COLUMNS 1 x LIMIT 1", "no such column \"x\""),
         ("t COLUMNS 4 n LIMIT 1", "is 4, but only 3 arguments follow"),
         ("t FROM a FROM b COUNT", "at most once, got \"FROM\""),
+        ("t COLUMNS 3 s n s LIMIT 1", "column \"s\" is given twice"),
+        ("t TUPLES LIMIT 1", "TUPLES needs COLUMNS"),
         ("t LIMIT 0", "must be at least 1"),
         ("t REV", "missing argument: LIMIT or COUNT"),
         ("t CURSOR 0 COUNT", "CURSOR \"0\" was not returned"),

@@ -11,13 +11,13 @@ struct TextSink(Vec<String>);
 impl RowSink for TextSink {
     type Error = ReadError;
 
-    fn add_row(&mut self, key: &[u8], _: u64, row: &[u8]) -> Result<(), ReadError> {
+    fn add_row(&mut self, key: &[u8], _: u64, row: &[u8]) -> Result<usize, ReadError> {
         let values = Vec::from_iter(decode_row(row).map(|(_, value)| match value {
             Value::Integer(integer) => integer.to_string(),
             Value::Bytes(bytes) => bytes.escape_ascii().to_string(),
         }));
         (self.0).push(format!("{}={}", key.escape_ascii(), values.join(",")));
-        Ok(())
+        Ok(key.len() + row.len())
     }
 
     fn record_work(&mut self, _: usize) -> Result<(), ReadError> {

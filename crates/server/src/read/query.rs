@@ -5,11 +5,11 @@ use std::ops::ControlFlow;
 
 use waybill_engine::Table;
 use waybill_protocol::{ProtocolVersion, ReplyWriter};
-use waybill_query::{FindPlan, Plan, ReadSource, RowSink, ScanPlan, WorkBudget};
+use waybill_query::{FindPlan, Plan, ReadSource, RowSink, ScanPlan, SelectedColumn, WorkBudget};
 use waybill_store::{CachedRows, IoMode, Row, run_alone};
 
 use super::Interruption;
-use super::rows::write_row;
+use super::rows::{write_row, write_tuple};
 use super::schema::write_schema;
 
 /// The lookup of a short scan encodes its rows into a buffer. A longer scan writes straight into the
@@ -86,6 +86,7 @@ pub async fn look_up_query<'a>(
 /// Writes the result of one query.
 pub struct ReplySink<'a, 'w, F> {
     table: &'a Table,
+    tuple_columns: Option<&'a [SelectedColumn]>,
     source: ReadSource<'a>,
     writer: &'a mut ReplyWriter<'w>,
     guard: &'a mut ReadGuard<F>,
@@ -98,13 +99,17 @@ pub struct ReplySink<'a, 'w, F> {
 impl<'a, 'w, F: FnMut(usize) -> Result<(), Interruption>> ReplySink<'a, 'w, F> {
     #[inline]
     pub fn new(
-        plan: &Plan<'a>,
+        plan: &'a Plan<'a>,
         source: ReadSource<'a>,
         writer: &'a mut ReplyWriter<'w>,
         guard: &'a mut ReadGuard<F>,
     ) -> Self {
         Self {
             table: plan.get_table(),
+            tuple_columns: match plan {
+                Plan::Find(find) => find.get_tuple_columns(),
+                _ => None,
+            },
             source,
             start_offset: writer.get_offset(),
             writer,
@@ -127,7 +132,7 @@ impl<'a, 'w, F: FnMut(usize) -> Result<(), Interruption>> ReplySink<'a, 'w, F> {
                     _ => run_alone(get.find_row(self.source))?,
                 };
                 match row {
-                    Some(row) => self.add_row(get.key, row.get_version(), row.get_value())?,
+                    Some(row) => _ = self.add_row(get.key, row.get_version(), row.get_value())?,
                     None => self.writer.write_null(),
                 }
             }
@@ -135,7 +140,7 @@ impl<'a, 'w, F: FnMut(usize) -> Result<(), Interruption>> ReplySink<'a, 'w, F> {
                 self.writer.begin_array(rows.get_row_count());
                 let flow = rows.visit_rows(|key, version, row| {
                     (self.add_row(key, version, row))
-                        .map_or_else(ControlFlow::Break, ControlFlow::Continue)
+                        .map_or_else(ControlFlow::Break, |_| ControlFlow::Continue(()))
                 });
                 flow.break_value().map_or(Ok(()), Err)?;
             }
@@ -184,17 +189,21 @@ impl<F: FnMut(usize) -> Result<(), Interruption>> RowSink for ReplySink<'_, '_, 
     type Error = Interruption;
 
     #[inline(always)]
-    fn add_row(&mut self, key: &[u8], version: u64, row: &[u8]) -> Result<(), Interruption> {
-        let mut offset = self.writer.get_offset();
+    fn add_row(&mut self, key: &[u8], version: u64, row: &[u8]) -> Result<usize, Interruption> {
+        let row_offset = self.writer.get_offset();
+        let mut offset = row_offset;
         if self.row_count == SAMPLED_ROW_COUNT && self.expected_row_count > 0 {
             let factor = self.expected_row_count / SAMPLED_ROW_COUNT;
             let length = (offset - self.start_offset).saturating_mul(factor);
             offset = length.saturating_add(self.start_offset);
         }
         (self.guard.check_length)(offset.saturating_add(row.len()))?;
-        write_row(self.writer, self.table, key, version, row);
+        match self.tuple_columns {
+            None => write_row(self.writer, self.table, key, version, row),
+            Some(columns) => write_tuple(self.writer, columns, key, version, row),
+        }
         self.row_count += 1;
-        Ok(())
+        Ok(self.writer.get_offset() - row_offset)
     }
 
     #[inline]

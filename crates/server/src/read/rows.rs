@@ -1,7 +1,9 @@
 //! Encodes stored rows for a reply.
 
-use waybill_engine::Table;
+use smallvec::SmallVec;
+use waybill_engine::{Table, decode_row};
 use waybill_protocol::ReplyWriter;
+use waybill_query::SelectedColumn;
 
 /// Writes the key, the version and the columns of `row`.
 pub fn write_row(
@@ -26,5 +28,32 @@ pub fn write_columns(writer: &mut ReplyWriter<'_>, table: &Table, row: &[u8]) {
     for (_, column, value) in columns {
         writer.write_bytes(column.name.as_bytes());
         writer.write_value(column.column_type, value);
+    }
+}
+
+/// Writes the key, the version, and the value or null of each of `columns`, which ascend by id.
+pub fn write_tuple(
+    writer: &mut ReplyWriter<'_>,
+    columns: &[SelectedColumn],
+    key: &[u8],
+    version: u64,
+    row: &[u8],
+) {
+    let mut values = SmallVec::<[_; 16]>::from_elem(None, columns.len());
+    let mut remaining_columns = columns.iter().peekable();
+    for (id, value) in decode_row(row) {
+        while let Some(column) = remaining_columns.next_if(|column| column.id <= id) {
+            values[column.position] = (column.id == id).then_some((column.column_type, value));
+        }
+    }
+    writer.reserve_long_reply(row.len());
+    writer.begin_array(2 + columns.len());
+    writer.write_bytes(key);
+    writer.write_integer(version);
+    for value in values {
+        match value {
+            Some((column_type, value)) => writer.write_value(column_type, value),
+            None => writer.write_null(),
+        }
     }
 }

@@ -166,9 +166,9 @@ struct RowList(Vec<(Vec<u8>, Lsn, Vec<u8>)>);
 impl RowSink for RowList {
     type Error = ReadError;
 
-    fn add_row(&mut self, key: &[u8], version: Lsn, row: &[u8]) -> Result<(), ReadError> {
+    fn add_row(&mut self, key: &[u8], version: Lsn, row: &[u8]) -> Result<usize, ReadError> {
         self.0.push((key.to_vec(), version, row.to_vec()));
-        Ok(())
+        Ok(key.len() + row.len())
     }
 
     fn record_work(&mut self, _: usize) -> Result<(), ReadError> {
@@ -240,6 +240,7 @@ impl TableReader<'_> {
                 conditions: conditions.collect(),
                 columns: (selection.omits_data)
                     .then(|| kept_columns.clone().map(String::as_bytes).collect()),
+                returns_tuples: false,
                 is_reverse: selection.is_reverse,
                 cursor: cursor.as_deref().map(str::as_bytes),
                 limit: selection.limit,

@@ -23,6 +23,10 @@ fn find_replies_with_a_cursor_and_rows_or_a_count_also_in_a_snapshot() {
         read("FIND u WHERE n GT 9 COLUMNS 1 s LIMIT 100 GET u z FIND u COUNT"),
         format!("[{lsn} [[null [[b {lsn} [s y]]]] null [null 3]]]")
     );
+    assert_eq!(
+        read("FIND u FROM b COLUMNS 2 s n TUPLES LIMIT 9"),
+        format!("[{lsn} [[null [[b {lsn} y 10] [c {lsn} null null]]]]]")
+    );
     let page = read("FIND u REV LIMIT 1");
     let cursor = page.split(['[', ' ']).nth(4).unwrap();
     assert_eq!(page, format!("[{lsn} [[{cursor} [[c {lsn} []]]]]]"));
@@ -142,5 +146,22 @@ fn index_answers_on_a_seeded_follower_and_in_a_snapshot_after_its_drop() {
     assert_contains(
         &reader.execute(&format!("READ SNAPSHOT {snapshot_id} {query}")),
         &format!("[null [[b {lsn} []] [a {lsn} []]]]"),
+    );
+}
+
+#[test]
+fn page_ends_before_column_names_make_the_reply_too_long() {
+    let primary = Node::create_primary("");
+    let mut client = primary.connect();
+    let names = Vec::from_iter((0..1000).map(|index| format!("{index:0128}")));
+    client.execute_for_number(&format!("TABLE.CREATE u {} INT", names.join(" INT ")));
+    let pairs = format!("1000 {} 0", names.join(" 0 "));
+    for key in 0..500 {
+        client.execute_for_number(&format!("COMMIT - PUT u {key:03} {pairs}"));
+    }
+    let reply = client.execute("READ FIND u LIMIT 500");
+    assert!(
+        reply.contains("] [200 ") && !reply.contains("] [300 "),
+        "{reply:.200}"
     );
 }
