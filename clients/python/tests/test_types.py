@@ -85,3 +85,15 @@ def test_decimal_needs_a_scale_only_for_a_definition(client, invoices):
     assert client.get(Table(invoices.name, Total), "a").value == Total(Decimal(7))
     with pytest.raises(TypeError, match="field total needs a scale"):
         client.create_table(Table("totals", Total))
+
+
+def test_commit_returns_typed_values_also_for_a_repeated_id(client, invoices):
+    client.commit(Transaction().put(invoices, "a", Invoice("c", Decimal("0.1"), due=TIME)))
+    skipped = Transaction().return_columns(invoices, "a", "customer")
+    transaction = Transaction().increment(invoices, "a", "total", Decimal("0.2"))
+    transaction.apply_if(invoices, "a", ("is_paid", "EQ", True), skipped)
+    transaction.return_columns(invoices, "a", "total", "due", "rate", "is_paid")
+    result = client.commit_returning(transaction, invoices.name)
+    assert result == (client.session_lsn, (None, Decimal("0.3"), TIME, None, False))
+    assert client.commit_many([transaction])[0] > result.lsn
+    assert client.commit_returning(transaction, invoices.name) == result

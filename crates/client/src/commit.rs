@@ -12,7 +12,8 @@ use std::collections::HashMap;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{Client, Command, Error, ErrorCode, Lsn, Result, Transaction, Value};
+use crate::returns::split_commit_reply;
+use crate::{Client, Command, CommitReply, Error, ErrorCode, Lsn, Result, Transaction, Value};
 
 /// Separates the random part of a generated id from its LSN. The Python client uses the same.
 const LSN_MARKER: &str = "@lsn";
@@ -133,6 +134,19 @@ impl Client {
         commit_id: Option<&[u8]>,
         arguments: &Command,
     ) -> Result<Lsn> {
+        Ok(self
+            .fetch_commit_reply(name, commit_id, arguments)
+            .await?
+            .lsn)
+    }
+
+    /// As [`Self::execute_commit`], with the returned values.
+    pub(crate) async fn fetch_commit_reply(
+        &self,
+        name: &str,
+        commit_id: Option<&[u8]>,
+        arguments: &Command,
+    ) -> Result<CommitReply> {
         let Some(commit_id) = commit_id else {
             let after_lsn = self.get_router().get_recent_primary_lsn().await?;
             let commit_id = generate_commit_id(after_lsn).into_bytes();
@@ -196,7 +210,7 @@ impl Client {
         after_lsn: Lsn,
         arguments: &Command,
         is_from_caller: bool,
-    ) -> Result<Lsn> {
+    ) -> Result<CommitReply> {
         let mut command = build_command(name, commit_id, after_lsn);
         command.append(arguments);
         let report_unknown = |cause| report_unknown(commit_id, cause);
@@ -227,7 +241,7 @@ impl Client {
         }
         // The id has committed. Only a resend shows whether it did so with these operations.
         match Box::pin(self.execute_on_primary(&command)).await {
-            Ok(reply) => self.observe_lsn_reply(reply),
+            Ok(reply) => self.observe_commit(reply),
             Err(error) if error.get_code() == Some(ErrorCode::Committed) => Err(error),
             Err(error) => Err(report_unknown(error)),
         }
@@ -241,7 +255,10 @@ impl Client {
         }
     }
 
-    fn observe_commit(&self, reply: Value) -> Result<Lsn> {
-        (self.observe_lsn_reply(reply)).inspect(|&lsn| self.get_router().record_commit(lsn))
+    fn observe_commit(&self, reply: Value) -> Result<CommitReply> {
+        let (lsn, values) = split_commit_reply(reply)?;
+        let lsn = self.observe_lsn_reply(lsn)?;
+        self.get_router().record_commit(lsn);
+        Ok(CommitReply { lsn, values })
     }
 }

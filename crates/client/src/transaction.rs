@@ -186,6 +186,22 @@ impl Transaction {
         self.append(body)
     }
 
+    /// Adds `columns` of a row, as the earlier operations have left it, to the result of
+    /// [`Client::commit_returning`](crate::Client::commit_returning). An absent row gives nulls.
+    pub fn return_columns(
+        &mut self,
+        table: &str,
+        key: impl AsRef<[u8]>,
+        columns: &[&str],
+    ) -> &mut Self {
+        self.add_operation("RETURN", table, key);
+        self.operations.add_integer(columns.len());
+        for column in columns {
+            self.operations.add(column);
+        }
+        self
+    }
+
     /// Removes all operations and keeps the allocation.
     pub fn clear(&mut self) {
         self.operations.clear();

@@ -310,7 +310,7 @@ impl<'a> PageReader<'a> {
                 from,
                 before,
             },
-            Record::IndexEntry { .. } => return Ok(()),
+            Record::IndexEntry { .. } | Record::ReturnedValues(_) => return Ok(()),
             Record::Schema(ref change) => match &**change {
                 SchemaChange::CreateIndex(..)
                 | SchemaChange::DropIndex(..)

@@ -57,6 +57,7 @@ pub use format::inspect::{
     get_commit_time, get_commit_uptime_ms, get_epoch_id, get_epoch_term, is_maintenance_commit,
 };
 pub use format::patch::decode_patch;
+pub use format::returned_values::ReturnedValues;
 pub use format::row::{Value, append_column, decode_row, get_column};
 pub use index::{
     Accuracy, EntryBatch, Index, IndexEntry, IndexState, IndexStatus, append_indexed_prefix,

@@ -38,3 +38,5 @@ pub const MAX_TOTAL_INDEX_COUNT: usize = 1024;
 pub const MAX_INDEXED_COLUMN_COUNT: usize = 8;
 /// Maximum encoded length of the index entries of one commit, or of one part of an import.
 pub const MAX_INDEX_ENTRY_BYTES: usize = 32 << 20;
+/// The text of the values that one commit returns, with 8 bytes more for each. It is stored with the commit id.
+pub const MAX_RETURNED_BYTES: usize = 16 << 10;

@@ -46,6 +46,8 @@ pub enum RowAction<'a> {
     Require(Condition<'a>),
     /// Skips this many operations unless the condition holds.
     If(Condition<'a>, u32),
+    /// Adds the values of the columns with these names to the reply.
+    Return(Take<Arguments<'a>>),
 }
 
 /// The columns that an `UPDATE` or `MERGE` sets.
@@ -138,6 +140,7 @@ enum ActionKind {
     Check,
     Require,
     If,
+    Return,
 }
 
 impl<'a> Arguments<'a> {
@@ -170,6 +173,7 @@ impl<'a> Arguments<'a> {
             b"CHECK" => ActionKind::Check,
             b"REQUIRE" => ActionKind::Require,
             b"IF" => ActionKind::If,
+            b"RETURN" => ActionKind::Return,
             b"CHECKCOLUMNS" => {
                 let operation = self.take_columns_check();
                 return operation.map_err(|error| error.at_operation(index));
@@ -217,6 +221,7 @@ impl<'a> Arguments<'a> {
             ActionKind::DeleteRange => RowAction::DeleteRange(self.take_key("before")?),
             ActionKind::Check => RowAction::Check(self.take_expected_version()?),
             ActionKind::Require => RowAction::Require(self.take_condition()?),
+            ActionKind::Return => RowAction::Return(self.take_returned_columns()?),
             ActionKind::If => {
                 RowAction::If(self.take_condition()?, self.take_number("operation count")?)
             }
@@ -230,17 +235,31 @@ impl<'a> Arguments<'a> {
         if self.take_if_keyword("NULL") {
             null_count = self.take_number("the count of NULL columns")?;
         }
-        let null_columns = self.clone().take(null_count as usize);
-        let name_count = self.by_ref().take(null_count as usize).count();
-        if name_count < null_count as usize {
-            return Err(Error::invalid(format_args!(
-                "expected {null_count} NULL columns, but only {name_count} arguments follow"
-            )));
-        }
+        let null_columns = self.take_column_names(null_count, "NULL")?;
         Ok(Assignments {
             pairs,
             null_columns,
         })
+    }
+
+    /// Takes the `count` names that follow `keyword` and its count.
+    #[inline(always)]
+    fn take_column_names(&mut self, count: u32, keyword: &str) -> Result<Take<Self>, Error> {
+        let names = self.clone().take(count as usize);
+        let name_count = self.by_ref().take(count as usize).count();
+        if name_count < count as usize {
+            return Err(Error::invalid(format_args!(
+                "expected {count} {keyword} columns, but only {name_count} arguments follow"
+            )));
+        }
+        Ok(names)
+    }
+
+    fn take_returned_columns(&mut self) -> Result<Take<Self>, Error> {
+        match self.take_number("the count of RETURN columns")? {
+            0 => Err(Error::invalid("RETURN needs at least one column")),
+            count => self.take_column_names(count, "RETURN"),
+        }
     }
 
     fn take_columns_check(&mut self) -> Result<Operation<'a>, Error> {
@@ -279,7 +298,7 @@ impl<'a> Arguments<'a> {
 fn reject_operation(keyword: &Keyword<'_>, index: usize) -> Error {
     let error = keyword.reject(
         "PUT, INSERT, PUTIFABSENT, UPDATE, MERGE, INCR, DELETE, DELETERANGE, CHECK, CHECKCOLUMNS, \
-         REQUIRE or IF",
+         REQUIRE, IF or RETURN",
     );
     let hint = match index {
         0 => "COMMIT takes an id, or -, before its operations",

@@ -35,7 +35,7 @@ from waybill.indexes import Index
 from waybill.query import Get, Query, ReadReply, Scan
 from waybill.snapshot import Snapshot
 from waybill.table import Key, Row, Table
-from waybill.transaction import Comparison, Transaction
+from waybill.transaction import CommitResult, Comparison, Transaction
 
 __all__ = [
     "AddColumn",
@@ -43,6 +43,7 @@ __all__ = [
     "ChangeFeed",
     "Client",
     "ColumnTypeError",
+    "CommitResult",
     "Comparison",
     "ConflictError",
     "ConnectError",

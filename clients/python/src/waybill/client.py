@@ -8,7 +8,7 @@ from collections.abc import Iterable, Sequence
 from datetime import timedelta
 from typing import Any, Literal
 
-from waybill.commits import Committer, check_commit_ids, create_unsent_error
+from waybill.commits import Committer, ReturningLsn, check_commit_ids, create_unsent_error
 from waybill.errors import ConnectError, OutcomeUnknownError, PipelineError, WaybillError
 from waybill.feed import ChangeFeed
 from waybill.find import Count, Find, iter_pages
@@ -21,7 +21,7 @@ from waybill.schema import SchemaCache
 from waybill.session import Session
 from waybill.snapshot import Snapshot
 from waybill.table import Key, Row, T, Table, encode_key
-from waybill.transaction import Transaction
+from waybill.transaction import CommitResult, Transaction
 
 PIPELINE_DEPTH = 1024
 """The number of commits that `Client.commit_many` sends before it waits."""
@@ -179,6 +179,18 @@ class Client:
         other than a rejection by the primary raises `OutcomeUnknownError`.
         """
         return self._session.execute_commit(b"COMMIT", commit_id, transaction.arguments)
+
+    def commit_returning(
+        self, transaction: Transaction, commit_id: Key | None = None
+    ) -> CommitResult:
+        """As `commit`, with the values of `Transaction.return_columns`, also for a repeated id."""
+        lsn = self.commit(transaction, commit_id)
+        texts = lsn.texts if isinstance(lsn, ReturningLsn) else []
+        values = (
+            table.decode_columns({name.encode(): text})[name]
+            for (table, name), text in zip(transaction.returned_columns, texts, strict=True)
+        )
+        return CommitResult(int(lsn), tuple(values))
 
     def commit_many(
         self, transactions: Iterable[Transaction], commit_ids: Iterable[Key] | None = None

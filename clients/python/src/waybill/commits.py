@@ -16,6 +16,7 @@ import threading
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Any
 
 from waybill.connection import encode_command
 from waybill.errors import (
@@ -43,6 +44,20 @@ class _Identity:
     is_from_caller: bool = True
     is_repeated: bool = False
     """Whether an attempt of another call with this id may still be in transit."""
+
+
+class ReturningLsn(int):
+    """The LSN of a commit with `RETURN`."""
+
+    texts: list[bytes | None]
+
+
+def _convert_reply(reply: Any) -> Any:
+    if not isinstance(reply, list):
+        return reply
+    lsn = ReturningLsn(reply[0])
+    lsn.texts = reply[1:]
+    return lsn
 
 
 def check_commit_ids(commit_ids: Sequence[bytes | None]) -> None:
@@ -107,6 +122,7 @@ class Committer:
         pairs = list(zip(identities, outcomes, strict=True))
         self._settle_errors([pair for pair in pairs if isinstance(pair[1].reply, WaybillError)])
         for identity, outcome in pairs:
+            outcome.reply = _convert_reply(outcome.reply)
             if identity.is_from_caller and not isinstance(outcome.reply, OutcomeUnknownError):
                 self._remove_settled_id(identity, outcome)
         results = [outcome.reply for outcome in outcomes]

@@ -77,7 +77,7 @@ class Table(Generic[T]):
         self._columns = {
             field.name: Column(field.name, annotations[field.name]) for field in fields
         }
-        self._required_names = [self._get_column(name).encoded_name for name in required_columns]
+        self._required_names = [self.get_column(name).encoded_name for name in required_columns]
         # Tuples, because the loops over them take most of the time of an import or a scan.
         columns = self._columns.items()
         self._encoders = [
@@ -106,11 +106,11 @@ class Table(Generic[T]):
 
     def encode_column_definition(self, name: str) -> list[bytes]:
         """Returns the arguments of `TABLE.ADDCOLUMN`."""
-        return [self.encoded_name, *self._get_column(name).encode_definition()]
+        return [self.encoded_name, *self.get_column(name).encode_definition()]
 
     def encode_value(self, name: str, value: Value) -> bytes:
         try:
-            return self._get_column(name).encode(value)
+            return self.get_column(name).encode(value)
         except TypeError:
             raise self._reject_value(name, value) from None
 
@@ -205,7 +205,7 @@ class Table(Generic[T]):
             expected += ", which needs a datetime with a time zone"
         return TypeError(f"column {name} is {expected}, got {value!r:.60}")
 
-    def _get_column(self, name: str) -> Column:
+    def get_column(self, name: str) -> Column:
         if column := self._columns.get(name):
             return column
         raise ValueError(f"{self._row_type.__name__} has no field {name!r}")

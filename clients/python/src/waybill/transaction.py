@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Mapping
 from decimal import Decimal
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 from waybill.columns import Value, encode_integer, encode_number
 from waybill.table import Key, T, Table, encode_key
@@ -12,6 +12,13 @@ from waybill.table import Key, T, Table, encode_key
 Comparison = Literal["EQ", "NE", "LT", "LE", "GT", "GE"]
 """A comparison by the column's type. A null column or an absent row satisfies only `NE`."""
 Condition = tuple[str, Comparison, Value]
+
+
+class CommitResult(NamedTuple):
+    """The LSN of a commit, and the value of each column of its `Transaction.return_columns`."""
+
+    lsn: int
+    values: tuple[Any, ...]
 
 
 class Transaction:
@@ -27,6 +34,8 @@ class Transaction:
         self._checked_rows: set[tuple[bytes, bytes]] = set()
         # The dataclass's column names for each `PUT`, by its index in `arguments`.
         self._put_columns: dict[int, set[bytes]] = {}
+        # The table and the field of each returned value.
+        self.returned_columns: list[tuple[Table[Any], str]] = []
 
     def put(self, table: Table[T], key: Key, row: T) -> Transaction:
         """Creates or replaces a row.
@@ -97,6 +106,17 @@ class Transaction:
             self._add_put(body_arguments[start_index + 1 : end_index], column_names)
         self.arguments += body_arguments[end_index:]
         self._checked_rows |= body._checked_rows
+        self.returned_columns += body.returned_columns
+        return self
+
+    def return_columns(self, table: Table[Any], key: Key, *columns: str) -> Transaction:
+        """Adds fields of a row, as the earlier operations have left it, to `commit_returning`.
+
+        An absent row gives `None` for each, and so does a skipped `apply_if`.
+        """
+        names = [table.get_column(column).encoded_name for column in columns]
+        self._add_operation(b"RETURN", table, key, [b"%d" % len(names), *names])
+        self.returned_columns += [(table, column) for column in columns]
         return self
 
     def _add_put(self, arguments: list[bytes], column_names: set[bytes]) -> Transaction:

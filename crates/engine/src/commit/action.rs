@@ -7,7 +7,7 @@ use waybill_protocol::{
 use super::Span;
 use super::batch::RowDemand;
 use super::columns::{encode_patch, encode_row};
-use crate::catalog::Table;
+use crate::catalog::{ColumnId, Table};
 use crate::format::row::{Value, append_column};
 
 /// A [`RowAction`] with columns resolved. `Update` and `Merge` hold a patch, and the other spans of
@@ -38,6 +38,8 @@ pub(super) enum BoundAction {
         comparison: Comparison,
         skip_count: u32,
     },
+    /// Column ids, for [`decode_column_ids`].
+    Return(Span),
 }
 
 impl BoundAction {
@@ -67,7 +69,8 @@ impl BoundAction {
             | Self::Merge(_)
             | Self::Increment { .. }
             | Self::Require { .. }
-            | Self::If { .. } => RowDemand::Value,
+            | Self::If { .. }
+            | Self::Return(_) => RowDemand::Value,
         }
     }
 }
@@ -117,6 +120,12 @@ pub(super) fn bind_action(
                 delta,
             }
         }
+        RowAction::Return(names) => {
+            for name in names {
+                arena.extend((table.find_column(name, 0)?.0 as u16).to_le_bytes());
+            }
+            BoundAction::Return(get_span(arena))
+        }
         RowAction::Delete => BoundAction::Delete,
         RowAction::DeleteRange(before) => BoundAction::DeleteRange {
             before: Span::append(arena, before),
@@ -145,4 +154,13 @@ fn encode_operand(
     let start = arena.len();
     append_column(arena, index, column.parse_value(condition.value)?);
     Ok(Span::new(start, arena.len()))
+}
+
+/// Returns the columns of a [`BoundAction::Return`].
+pub(super) fn decode_column_ids(
+    ids: Span,
+    arena: &[u8],
+) -> impl ExactSizeIterator<Item = ColumnId> {
+    let ids = ids.get_bytes(arena).as_chunks().0.iter();
+    ids.map(|&id| u16::from_le_bytes(id).into())
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use hashbrown::HashTable;
 use waybill_prefetch::prefetch;
+use waybill_protocol::limits::MAX_RETURNED_BYTES;
 use waybill_protocol::{Arguments, Error, Operation, SchemaAction, SchemaCommand};
 use waybill_store::TableId;
 use waybill_wal::Lsn;
@@ -100,6 +101,7 @@ pub(super) struct Transaction {
     pub operations: Range<usize>,
     pub rows: Range<usize>,
     pub reuse: Reuse,
+    pub has_return: bool,
     /// The version of the catalog that the operations are bound to.
     pub catalog_version: Lsn,
 }
@@ -206,16 +208,17 @@ impl CommitBatch {
             + size_of_val(&*self.rows)
     }
 
-    /// Returns the allocated memory, plus that of the errors with which the commits can end.
+    /// Returns the allocated memory, plus that of the errors or values with which the commits can end.
     pub(super) fn estimate_pending_memory(&self) -> usize {
         /// An outcome, and the text of an error without its key.
         const OUTCOME_BYTES: usize = 256;
         const MAX_ESCAPED_BYTE_LENGTH: usize = 4;
-        let get_error_length = |commit: &Commit| match &commit.body {
+        let get_outcome_length = |commit: &Commit| match &commit.body {
             Ok(CommitBody::Transaction(transaction)) => {
                 let rows = self.rows[transaction.rows.clone()].iter();
                 let key_length = rows.map(|row| row.key.get_range().len()).max();
-                MAX_ESCAPED_BYTE_LENGTH * key_length.unwrap_or(0)
+                let returned_bytes = usize::from(transaction.has_return) * MAX_RETURNED_BYTES;
+                returned_bytes.max(MAX_ESCAPED_BYTE_LENGTH * key_length.unwrap_or(0))
             }
             Ok(_) => 0,
             // The outcome is a copy.
@@ -226,7 +229,7 @@ impl CommitBatch {
             + self.operations.capacity() * size_of::<BoundOperation>()
             + self.rows.capacity() * size_of::<RowSlot>()
             + self.commits.len() * OUTCOME_BYTES
-            + self.commits.iter().map(get_error_length).sum::<usize>()
+            + self.commits.iter().map(get_outcome_length).sum::<usize>()
     }
 
     /// Adds a `COMMIT`. One that publishes an import waits until the import is staged, and later
@@ -365,6 +368,7 @@ impl CommitBatch {
         let mut index = usize::from(import.is_some());
         // The index of the last operation that an `IF` can skip, and of that `IF`.
         let mut furthest_skip = (0, 0);
+        let mut has_return = false;
         while !arguments.is_empty() {
             let Operation {
                 table: table_name,
@@ -378,6 +382,7 @@ impl CommitBatch {
             if let BoundAction::If { skip_count, .. } = action {
                 furthest_skip = furthest_skip.max((index + skip_count as usize, index));
             }
+            has_return |= matches!(action, BoundAction::Return(_));
             let slot = RowSlot::new(&mut self.arena, table.id, key, action.get_demand(table));
             let row_index = self.add_row(slot, first_row, &mut row_indexes);
             self.operations.push(BoundOperation { row_index, action });
@@ -392,6 +397,7 @@ impl CommitBatch {
             operations: first_operation..self.operations.len(),
             rows: first_row..self.rows.len(),
             reuse: Reuse::Never,
+            has_return,
             catalog_version: catalog.get_version(),
         })
     }

@@ -8,11 +8,12 @@ use waybill_store::{EntryValue, StagedView, TableId};
 use waybill_wal::Lsn;
 
 use super::Span;
-use super::action::BoundAction;
+use super::action::{BoundAction, decode_column_ids};
 use super::batch::{CommitBatch, RowDemand, RowSlot, Transaction};
 use super::columns::{check_required_columns, check_row_size};
 use super::rebind::reject_dropped_table;
 use super::recent_writes::RecentWrites;
+use super::returns::Returns;
 use super::speculation::{Reuse, RowEffect};
 use crate::catalog::{Catalog, ColumnId, Table};
 use crate::format::operand::encode_update;
@@ -26,6 +27,8 @@ use crate::format::trailer::split_trailer;
 pub const MAX_WORK_BYTES: usize = 192 << 20;
 /// The work of resetting one row of the commit that a deleted range covers.
 const COVERED_ROW_WORK_BYTES: usize = 8;
+/// The work of finding one column in a row with the most columns.
+const MAX_SEARCH_WORK_BYTES: usize = 4096;
 /// The work of recording and applying one deleted range.
 const RANGE_WORK_BYTES: usize = 4096;
 
@@ -79,6 +82,7 @@ pub struct Executor {
     records: Vec<u8>,
     /// The index of each written row, and its record in `records`.
     written_rows: Vec<(usize, Span)>,
+    returns: Returns,
 }
 
 impl Executor {
@@ -92,11 +96,22 @@ impl Executor {
         let slots = &batch.rows[transaction.rows.clone()];
         self.reset(slots.len(), context.max_work_bytes);
         self.mark_reused_rows(context, slots, transaction.reuse);
+        if transaction.has_return {
+            self.exclude_returned_rows(batch, transaction);
+        }
         let mut skip_count = 0;
         let indexes = usize::from(transaction.import.is_some())..;
         for (index, operation) in indexes.zip(&batch.operations[transaction.operations.clone()]) {
             if skip_count > 0 {
                 skip_count -= 1;
+                // The other values keep their indexes in the reply.
+                if let BoundAction::Return(ids) = operation.action
+                    && let Some(table) = context.catalog.get_table(slots[operation.row_index].table)
+                {
+                    (self.returns)
+                        .add_columns(table, &[], decode_column_ids(ids, &batch.arena))
+                        .map_err(|error| error.at_operation(index))?;
+                }
                 continue;
             }
             if matches!(self.rows[operation.row_index], RowState::Reused) {
@@ -129,6 +144,16 @@ impl Executor {
     /// Returns the encoded records of the last transaction.
     pub fn get_records(&self) -> &[u8] {
         &self.records
+    }
+
+    /// Returns the encoded values of the last transaction's `RETURN` operations.
+    pub fn get_returned_values(&self) -> &[u8] {
+        &self.returns.encoded
+    }
+
+    /// Adds the record by which a resend of the last transaction gets its values.
+    pub fn append_returned_values(&mut self) {
+        Record::ReturnedValues(&self.returns.encoded).encode(&mut self.records);
     }
 
     /// Records the effects of the last transaction, whose records were logged from `first_lsn`.
@@ -253,6 +278,7 @@ impl Executor {
         self.records.clear();
         self.records.shrink_to(4 << 20);
         self.written_rows.clear();
+        self.returns.clear();
     }
 
     #[inline]
@@ -287,6 +313,18 @@ impl Executor {
                 self.rows[index] = RowState::Reused;
             } else if reuse == Reuse::Whole {
                 return self.rows.fill(RowState::Untouched);
+            }
+        }
+    }
+
+    /// A `RETURN` needs the state of its row at that operation, which no stored effect has.
+    fn exclude_returned_rows(&mut self, batch: &CommitBatch, transaction: &Transaction) {
+        if transaction.reuse != Reuse::PerRow {
+            return self.rows.fill(RowState::Untouched);
+        }
+        for operation in &batch.operations[transaction.operations.clone()] {
+            if let BoundAction::Return(_) = operation.action {
+                self.rows[operation.row_index] = RowState::Untouched;
             }
         }
     }
@@ -344,6 +382,12 @@ impl Executor {
                     base,
                     [(column_index, Some(Value::Integer(sum)))],
                 )?;
+            }
+            BoundAction::Return(ids) => {
+                let (_, row) = self.load_row(context, slot, row_index)?.unwrap_or_default();
+                let ids = decode_column_ids(ids, arena);
+                self.add_work(ids.len() * row.get_range().len().min(MAX_SEARCH_WORK_BYTES))?;
+                (self.returns).add_columns(table, row.get_bytes(&self.values), ids)?;
             }
             BoundAction::Delete => self.rows[row_index] = RowState::Written(None),
             BoundAction::DeleteRange { before } => {

@@ -19,6 +19,7 @@ mod prefetch;
 mod rebind;
 mod recent_rows;
 mod recent_writes;
+mod returns;
 mod sequencer;
 mod speculation;
 mod submission;

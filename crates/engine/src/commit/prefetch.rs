@@ -13,7 +13,7 @@ use super::Span;
 use super::backlog::TURN_BYTES;
 use super::batch::{CommitBatch, CommitBody, ReadSet, RowDemand, RowSlot};
 use super::budget::{ReadSetBudget, Reservation};
-use crate::commit_ids::{CommitIdReader, CommitIds};
+use crate::commit_ids::{CommitIdReader, CommitIds, IdRecord};
 use crate::{View, convert_storage_error};
 
 /// Limit on the values that the `UPDATE`, `INCR`, `REQUIRE` and `IF` operations of a commit read.
@@ -159,16 +159,17 @@ impl CommitBatch {
                 true => ids.find_id(&id.get_conflict_key(&self.arena), io_mode),
                 false => Ok(None),
             };
-            match record.and_then(|record| Ok((record, conflict?))) {
-                Ok((record, conflict)) => {
+            let arena = &mut self.arena;
+            let load_image = |record: IdRecord| {
+                let start = Span::append(arena, &record.fingerprint).start as usize;
+                ids.read_returned_values(record.lsn, io_mode, arena)?;
+                Ok::<_, ReadError>((record.lsn, Span::new(start, arena.len())))
+            };
+            match record.and_then(|record| Ok((record.map(load_image).transpose()?, conflict?))) {
+                Ok((image, conflict)) => {
                     id.conflict =
                         conflict.map(|record| (record.lsn, u64::from_le_bytes(record.fingerprint)));
-                    id.row.prefetched = record.map(|record| {
-                        (
-                            record.lsn,
-                            Span::append(&mut self.arena, &record.fingerprint),
-                        )
-                    });
+                    id.row.prefetched = image;
                 }
                 // The later ids are looked up too, so that their disk reads overlap.
                 Err(ReadError::WouldBlock) => result = Err(LoadError::WouldBlock),

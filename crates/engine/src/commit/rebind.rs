@@ -5,7 +5,7 @@
 use waybill_protocol::Error;
 use waybill_wal::Lsn;
 
-use super::action::BoundAction;
+use super::action::{BoundAction, decode_column_ids};
 use super::batch::{CommitBatch, Transaction};
 use crate::catalog::{Catalog, Table};
 use crate::format::patch::decode_patch;
@@ -61,6 +61,9 @@ impl CommitBatch {
             }
             BoundAction::Increment { column_index, .. } => {
                 table.check_names_since(version, [column_index].into_iter())
+            }
+            BoundAction::Return(ids) => {
+                table.check_names_since(version, decode_column_ids(ids, &self.arena))
             }
             BoundAction::Delete
             | BoundAction::DeleteRange { .. }

@@ -3,6 +3,7 @@
 mod indexes;
 mod schema;
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -419,12 +420,12 @@ impl Sequencer {
             ));
         }
         if let Some(id) = &commit.id
-            && let Some((lsn, fingerprint)) =
+            && let Some((lsn, record)) =
                 self.recent_writes
                     .reconcile(&id.row, &batch.arena, prefetch_lsn, None)?
             && lsn >= input.commit_id_expiry_lsn
         {
-            return answer_repeated_id(id, &batch.arena, lsn, &fingerprint);
+            return answer_repeated_id(id, &batch.arena, lsn, &record);
         }
         if let Some(id) = &commit.id
             && id.after_lsn.saturating_add(1) < input.commit_id_expiry_lsn
@@ -481,21 +482,29 @@ impl Sequencer {
             CommitBody::Resolve => append_commit(&mut self.builder, header, &[]).1,
             CommitBody::Schema(command) => self.commit_schema_command(input, command, header)?,
         };
+        let values = match body {
+            CommitBody::Transaction(_) => self.executor.get_returned_values(),
+            _ => &[],
+        };
         if let Some(CommitId {
             row, fingerprint, ..
         }) = logged_id
         {
+            let record = match values {
+                [] => Cow::Borrowed(&fingerprint[..]),
+                _ => [fingerprint, values].concat().into(),
+            };
             self.recent_writes.record_row(
                 row,
                 row.key.get_bytes(&batch.arena),
-                Some((lsn, fingerprint)),
+                Some((lsn, &record)),
                 lsn,
             );
         }
         Ok(if matches!(body, CommitBody::Resolve) {
             Outcome::Fenced
         } else {
-            Outcome::Committed(lsn)
+            Outcome::from_commit(lsn, values)
         })
     }
 
@@ -540,6 +549,9 @@ impl Sequencer {
                 self.add_index_entries(input, (batch, transaction), prefetch_lsn, import.as_ref())
             })
             .transpose()?;
+        if transaction.has_return && header.id.is_some() {
+            self.executor.append_returned_values();
+        }
         let records = self.executor.get_records();
         let (first_lsn, commit_lsn) = append_commit(&mut self.builder, header, records);
         if let Some(entries) = unique_entries {
@@ -560,13 +572,15 @@ impl Sequencer {
     }
 }
 
-/// Answers a request whose id the commit at `lsn` has logged with `fingerprint`.
+/// Answers a request whose id the commit at `lsn` has logged. `record` is the fingerprint of that
+/// commit, and then its returned values.
 fn answer_repeated_id(
     id: &CommitId,
     arena: &[u8],
     lsn: Lsn,
-    fingerprint: &[u8],
+    record: &[u8],
 ) -> Result<Outcome, Error> {
+    let (fingerprint, values) = record.split_at(id.fingerprint.len());
     let text = Quoted(id.text.get_bytes(arena));
     let is_resolve = id.fingerprint == FENCED_FINGERPRINT;
     match (fingerprint == FENCED_FINGERPRINT, is_resolve) {
@@ -574,7 +588,8 @@ fn answer_repeated_id(
         (true, false) => Err(Error::invalid(format_args!(
             "id {text} cannot commit: COMMIT.RESOLVE has reported it as absent"
         ))),
-        (false, _) if is_resolve || fingerprint == id.fingerprint => Ok(Outcome::Committed(lsn)),
+        (false, true) => Ok(Outcome::Committed(lsn)),
+        (false, _) if fingerprint == id.fingerprint => Ok(Outcome::from_commit(lsn, values)),
         (false, _) => Err(Error::new(
             ErrorCode::Committed,
             format_args!("lsn={lsn}: id {text} has committed with other operations"),

@@ -6,18 +6,41 @@ use waybill_wal::Lsn;
 
 use super::completion::{OutcomeSender, Outcomes};
 use super::{CommitBatch, Completion, CompletionQueue, ImportPart, IndexWork, PendingOutcomes};
+use crate::ReturnedValues;
 
 /// The successful result of a write.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
     /// The commit has this LSN.
     Committed(Lsn),
+    /// A commit with `RETURN` has this LSN and these values.
+    Returned(Lsn, ReturnedValues),
     /// `COMMIT.RESOLVE`: the id has not committed and now cannot.
     Fenced,
     /// `IMPORT.BEGIN`: the import has this id.
     ImportOpened(u64),
     /// An import part, an abort or a step of an index is logged.
     Logged,
+}
+
+impl Outcome {
+    /// `values` are encoded, and empty for a commit without `RETURN`.
+    #[inline]
+    pub(super) fn from_commit(lsn: Lsn, values: &[u8]) -> Self {
+        match values {
+            [] => Self::Committed(lsn),
+            _ => Self::Returned(lsn, ReturnedValues(values.into())),
+        }
+    }
+
+    /// Returns the LSN of a commit.
+    #[inline]
+    pub fn get_commit_lsn(&self) -> Option<Lsn> {
+        match *self {
+            Self::Committed(lsn) | Self::Returned(lsn, _) => Some(lsn),
+            _ => None,
+        }
+    }
 }
 
 /// Work for the sequencer.

@@ -46,10 +46,13 @@ pub(crate) use self::writer::CommitIdWriter;
 use crate::{Catalog, View};
 
 /// Has a row for each id: its key, its LSN as the version, and its fingerprint. The sequencer keeps
-/// its recent ids in that form. Format version 1 stores the table, which is read until it has expired.
+/// its recent ids in that form, each followed by its returned values.
+/// Format version 1 stores the table, which is read until it has expired.
 pub(crate) const ID_TABLE: TableId = 0;
 const RECORD_TABLE: TableId = TableId::MAX;
 const GENERATION_TABLE: TableId = TableId::MAX - 1;
+/// Has the returned values of each commit with an id and a `RETURN`. Its key is the commit LSN, big-endian.
+const RETURN_TABLE: TableId = TableId::MAX - 2;
 
 /// The hash by which an id is remembered.
 pub(crate) type IdKey = [u8; 16];
@@ -245,6 +248,21 @@ pub(crate) struct CommitIdReader {
 }
 
 impl CommitIdReader {
+    /// Appends the values that the commit at `lsn`, whose id this reader has found, has returned.
+    pub fn read_returned_values(
+        &self,
+        lsn: Lsn,
+        mode: IoMode,
+        output: &mut Vec<u8>,
+    ) -> Result<(), ReadError> {
+        if self.view.has_table(RETURN_TABLE)
+            && let Some(row) = self.view.get(RETURN_TABLE, &lsn.to_be_bytes(), mode)?
+        {
+            output.extend_from_slice(row.get_value());
+        }
+        Ok(())
+    }
+
     /// Defers the CPU cache prefetches for a later [`Self::find_id`].
     #[inline]
     pub fn prefetch_id(&self, key: &IdKey) {

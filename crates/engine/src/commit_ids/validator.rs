@@ -5,12 +5,13 @@ use std::sync::Arc;
 use waybill_store::{EntryValue, TableId, ValueValidator};
 
 use super::record::RECORD_BYTES;
-use super::{GENERATION_TABLE, ID_TABLE, RECORD_TABLE};
+use super::{GENERATION_TABLE, ID_TABLE, RECORD_TABLE, RETURN_TABLE};
 
 /// Returns a validator for each hidden table.
-pub(crate) fn create_id_validators() -> [(TableId, Arc<dyn ValueValidator>); 3] {
+pub(crate) fn create_id_validators() -> [(TableId, Arc<dyn ValueValidator>); 4] {
     [
         (ID_TABLE, 0),
+        (RETURN_TABLE, 0),
         (GENERATION_TABLE, 0),
         (RECORD_TABLE, RECORD_BYTES),
     ]

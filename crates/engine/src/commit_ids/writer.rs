@@ -15,7 +15,8 @@ use super::generation::{Generation, GenerationBuilder};
 use super::index::{IDS_PER_SEGMENT, Slots};
 use super::record::{self, IdRecord, MAX_ROW_LSN_OFFSET};
 use super::{
-    CommitIds, GENERATION_TABLE, ID_TABLE, NextSlots, RECORD_TABLE, get_conflict_key, get_id_key,
+    CommitIds, GENERATION_TABLE, ID_TABLE, NextSlots, RECORD_TABLE, RETURN_TABLE, get_conflict_key,
+    get_id_key,
 };
 use crate::Catalog;
 
@@ -41,7 +42,9 @@ pub(crate) struct CommitIdWriter {
     open_generation: Option<GenerationBuilder>,
     /// The full generations with unwritten rows, oldest first.
     full_generations: VecDeque<GenerationBuilder>,
+    unwritten_values: RowBuffer,
     has_tables: bool,
+    has_return_table: bool,
     /// No id in the table of format version 1 has a higher LSN. `None` without that table.
     version_1_lsn: Option<Lsn>,
 }
@@ -81,6 +84,8 @@ impl CommitIdWriter {
             unwritten_records: Vec::new(),
             open_generation: None,
             full_generations: VecDeque::new(),
+            unwritten_values: RowBuffer::default(),
+            has_return_table: view.has_table(RETURN_TABLE),
             has_tables: view.has_table(RECORD_TABLE),
             version_1_lsn: view.has_table(ID_TABLE).then_some(view.get_lsn()),
         };
@@ -125,6 +130,14 @@ impl CommitIdWriter {
         });
     }
 
+    /// Remembers the returned `values` of the commit at `lsn` for as long as its id.
+    pub fn add_returned_values(&mut self, values: &[u8], lsn: Lsn) {
+        self.unwritten_values.add_row(RETURN_TABLE, lsn, |output| {
+            output.extend_from_slice(values);
+            lsn.to_be_bytes()
+        });
+    }
+
     /// As [`Self::add_id`], for the conflict of the operation at `operation_index`.
     pub fn add_conflict(
         &mut self,
@@ -148,7 +161,7 @@ impl CommitIdWriter {
         }
         self.update_tables(writer);
         let mut records = mem::take(&mut self.unwritten_records);
-        let mut rows = RowBuffer::default();
+        let mut rows = mem::take(&mut self.unwritten_values);
         for row in record::split_into_rows(&records) {
             self.index_row(row);
             rows.add_row(RECORD_TABLE, row[row.len() - 1].lsn, |output| {
@@ -171,11 +184,15 @@ impl CommitIdWriter {
     }
 
     fn update_tables(&mut self, writer: &mut StoreWriter<Catalog>) {
+        let options = TableOptions {
+            key_prefix: KeyPrefix::None,
+            expires: true,
+        };
+        if !self.unwritten_values.rows.is_empty() && !mem::replace(&mut self.has_return_table, true)
+        {
+            writer.create_table(RETURN_TABLE, options);
+        }
         if !mem::replace(&mut self.has_tables, true) {
-            let options = TableOptions {
-                key_prefix: KeyPrefix::None,
-                expires: true,
-            };
             writer.create_table(GENERATION_TABLE, options);
             writer.create_table(RECORD_TABLE, options);
         }

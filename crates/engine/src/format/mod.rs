@@ -7,6 +7,7 @@ pub mod patch;
 pub mod payload;
 pub mod reader;
 pub mod record;
+pub mod returned_values;
 pub mod row;
 pub mod schema;
 pub mod trailer;

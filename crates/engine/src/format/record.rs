@@ -12,6 +12,7 @@ const DELETE_RANGE: u8 = 3;
 const POSTCARD_SCHEMA: u8 = 4;
 const MERGE: u8 = 5;
 const SCHEMA: u8 = 6;
+const RETURNED_VALUES: u8 = 7;
 const PUT_ENTRY: u8 = 16;
 const DELETE_ENTRY: u8 = 17;
 
@@ -31,6 +32,8 @@ pub enum Record<'a> {
         before: &'a [u8],
     },
     Schema(Box<SchemaChange>),
+    /// The [values](super::returned_values) with which a resend of the commit is answered.
+    ReturnedValues(&'a [u8]),
     /// Writes an entry of an index, or deletes it if `value` is `None`.
     IndexEntry {
         index: TableId,
@@ -61,6 +64,10 @@ impl<'a> Record<'a> {
             Self::IndexEntry { index, key, value } => {
                 (value.map_or(DELETE_ENTRY, |_| PUT_ENTRY), index, key, value)
             }
+            Self::ReturnedValues(values) => {
+                output.push(RETURNED_VALUES);
+                return append_bytes(output, values);
+            }
             Self::Schema(ref change) => {
                 output.push(SCHEMA);
                 return append_bytes(output, &change.encode());
@@ -80,6 +87,7 @@ impl<'a> Record<'a> {
         let kind = decoder.take_byte()?;
         match kind {
             PUT | MERGE | DELETE | DELETE_RANGE | PUT_ENTRY | DELETE_ENTRY => {}
+            RETURNED_VALUES => return decoder.take_bytes().map(Self::ReturnedValues),
             SCHEMA | POSTCARD_SCHEMA => {
                 let change = match kind {
                     SCHEMA => SchemaChange::decode(decoder.take_bytes()?),
@@ -142,6 +150,7 @@ mod tests {
                 Record::Row { table, key: &key, value: value.as_deref().into() },
                 Record::Row { table, key: &key, value: EntryValue::Merge(&key) },
                 Record::IndexEntry { index: table, key: &key, value: value.as_deref() },
+                Record::ReturnedValues(&key),
                 Record::DeleteRange { table, from: &key, before: b"z" },
                 Record::Schema(Box::new(SchemaChange::DropTable(table))),
             ] {

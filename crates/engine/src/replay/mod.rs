@@ -464,6 +464,9 @@ impl Replayer {
                 };
                 pending.add_row(row, &self.writer);
             }
+            Record::ReturnedValues(values) => {
+                self.id_writer.add_returned_values(values, commit_lsn)
+            }
             Record::Schema(change) => {
                 pending.write_to(&mut self.writer);
                 self.apply_schema_change(&change, commit_lsn)?;

@@ -63,6 +63,10 @@ impl Pending {
         };
         let format_outcome = |outcome: &Result<_, waybill_protocol::Error>| match outcome {
             Ok(Outcome::Committed(number) | Outcome::ImportOpened(number)) => number.to_string(),
+            Ok(Outcome::Returned(lsn, values)) => (values.iter_values())
+                .fold(lsn.to_string(), |reply, text| {
+                    format!("{reply} {}", text.unwrap_or(b"null").escape_ascii())
+                }),
             Ok(Outcome::Fenced) => "null".into(),
             Ok(Outcome::Logged) => "OK".into(),
             Err(error) => error.to_string(),

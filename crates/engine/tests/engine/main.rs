@@ -17,6 +17,7 @@ mod operations;
 mod patches;
 mod reconciliation;
 mod recovery;
+mod returns;
 mod schema_versions;
 mod scrub;
 mod table_repair;

@@ -26,6 +26,7 @@ mod queries;
 mod recovery;
 mod repair;
 mod repair_sources;
+mod returns;
 mod rust_client;
 mod settings;
 mod stock_clients;
