@@ -27,8 +27,17 @@ On tmpfs, `TABLE.EXPIRE` was then still refused: the shrinking log had removed i
 `disk_space::deletions_free_space_on_a_disk_without_any_free_byte` and `disk_space::drop_frees_space_although_the_unflushed_rows_of_its_table_do_not_fit` in the engine.
 The first replaces an expected failure that no fix could have passed: its table was smaller than the reserve.
 
-## What remains
+## Unflushed rows of other tables
 
-A checkpoint must still flush the recent rows of all remaining tables. If they exceed that half, at most 4 MiB, and the retained log has gone to the other program too,
-nothing is freed until the operator makes room for them. Removing the dropped files first would break the durable checkpoint, from which recovery, seeds and backups start.
-The expected failure is `disk_space::drop_frees_space_although_the_unflushed_rows_of_another_table_do_not_fit`.
+A checkpoint must also flush the recent rows of all remaining tables. If they exceeded that half, at most 4 MiB, nothing was freed.
+
+| Option | Verdict |
+|---|---|
+| A manifest without the dropped files and without a flush, with a minimum recovery LSN | Not built. That checkpoint is the state of no LSN, and seeds, backups, point-in-time restores and table repairs all start from checkpoints |
+| Hold the room for the next flush in the reserve file | Chosen. The node already counted that room as its own, but only in its arithmetic |
+
+The flush part is three to six times the unflushed log, as it doubles ahead of need, and at most `--disk-reserve`. It only grows while the disk has space, so a busy node calls `fallocate` about seven times in its life.
+It costs up to `--disk-reserve` of disk, and of memory on tmpfs. A low disk gets it back once nothing waits for a flush.
+
+It does not help if the flush exceeds `--disk-reserve`, if the disk has had less than twice that free ever since the start, or if the other program takes the released space faster than the flush.
+The test is `disk_space::drop_frees_space_although_the_unflushed_rows_of_another_table_do_not_fit`.

@@ -19,8 +19,9 @@ take 5/6 of the limit, and names both remedies: free space, or a higher limit. T
 
 **Cost.** On a machine with memory to spare, such a node used to start without an operator.
 
-**Still open.** The refusal breaks the promise that a node restarts on a full disk. At first the manual was weakened to match, and no expected failure remained.
-An independent reader (a model) objected. The promise is restored, and `disk_space::node_starts_within_the_memory_limit_although_no_flush_fits` is the expected failure.
+**A limit.** The refusal breaks the promise that a node restarts on a full disk. At first the manual was weakened to match; an independent reader (a model) objected, and an expected failure stood for a while.
+It demanded that rows which fit nowhere be replayed, so it is gone, and the manual states the condition. The case has become rarer: a start now also releases [the room for a flush](bug-drop-on-full-disk-frees-nothing.md#unflushed-rows-of-other-tables).
+A primary without synchronous followers could skip open imports, which its epoch will abort. That was not built: at recovery a node does not know yet that it will lead, and a successor may commit that import.
 
 **Reads after such a start.** An independent tester (a model) started a node just below 5/6. Four clients that scanned pages of 9 MiB then took it to between 504 and 548 MiB of 512,
 because the memtables stay while the disk is full. A threshold of 2/3 would have refused more starts. Instead, large reads are now [charged before they allocate](bug-mixed-load-exceeds-memory-limit.md),

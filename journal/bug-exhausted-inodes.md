@@ -15,8 +15,10 @@ a spare segment, makes the disk count as full. Once per second the node tries to
 `quotactl` was rejected: it does not cover NFS, and a system call filter can kill the process for it.
 The test is `disk_space::quota_refuses_writes_until_it_is_raised_or_space_is_freed` in the engine. A kernel's quota was not tried.
 
-**Still open.** A node stops if its log needs a segment while it has neither a spare nor any quota: another program has used up the quota, and the next commits exceed the spares before a background step has met the `EDQUOT`.
-No acknowledged commit is lost. The expected failure is `disk_space::commit_beyond_the_spare_segments_does_not_stop_a_node_without_quota`.
-The frames have their LSNs by then, so they cannot be refused, and the reserve file is smaller than a burst can be. A fix must let the writer wait for space in the middle of a group, which was not attempted.
+**A quota that is used up at once.** A node still stopped if its log needed a segment while it had neither a spare nor any quota. Now two steps allocate spare segments before they are committed to anything.
+The sequencer does so for the requests of its step, and refuses them with `TRYAGAIN` if that fails. That cannot be exact, because a short request can log long rows, and a follower has no sequencer.
+So the writer does the same before it takes a group, and otherwise leaves the frames in their queue until the next measurement of the disk. A failed allocation has written no log, so it may be retried.
+The first version allocated for a whole batch of 30 MB on a disk with room for 4, and refused all of it; it now stops at the level at which writes are refused anyway.
+The tests are `disk_space::commit_beyond_the_spare_segments_is_refused_without_quota` and `disk_space::frames_that_have_lsns_wait_for_a_segment`.
 
 Each start keeps one inode for a new segment until the log is truncated.

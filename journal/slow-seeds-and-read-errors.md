@@ -18,7 +18,6 @@ number of retries misjudges some burst. Unlimited retries would hide a bad secto
 
 `faults::burst_of_read_errors_loses_no_row_and_needs_no_repair` in the store fails every read of a merge, and then lets the device recover. All rows are readable at once,
 and after a restart the merge completes. The burst thus costs a restart, but no data and no repair. Until then the node reports the damage.
-A follower whose upstream has reported such damage in its log needs a restart too.
 
 **Partial fix.** The merge that met the errors also stayed off until the restart, because nothing cleared the scheduler's set of damaged runs. A scrub pass in which every file
 verifies now clears it. A damaged file fails each pass, and so keeps all stopped merges off. The tests are `faults::merge_resumes_without_a_restart_after_a_burst_of_read_errors`
@@ -26,4 +25,6 @@ and `faults::stopped_merge_resumes_only_after_a_scrub_pass_without_errors`.
 
 **Table files.** Each now has its own report, and the [online repair](online-repair.md) ends it: it finds every block readable, and rewrites the file without a peer.
 `faults::corruption_report_is_cleared_after_a_burst_of_read_errors` was the expected failure, and now passes.
-also come from the log, the feed or a missing file, so clearing it after a pass could hide a later one that is true. That needs a report per source, which was not built. The follower's restart stays too.
+
+**The log.** Each segment has its own report too. It ends after a whole pass of the scrub in which nobody has reported that segment again; that of a truncated segment stays until a restart.
+The test is `log_damage::report_ends_once_the_scrub_has_verified_its_segment`. A follower whose upstream has reported such damage in its log still needs a restart.

@@ -13,6 +13,7 @@ use waybill_wal::{Log, LogScrubber, Lsn, SpareSpace};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::log_retention::LogAges;
+use crate::segment_reports::SegmentReports;
 use crate::write_load::WriteLoadMeter;
 use crate::{Catalog, Clock, Database, DiskLevel, Stage};
 
@@ -48,6 +49,7 @@ struct Scrub {
 pub(crate) struct Background {
     pub checkpoint: watch::Sender<CheckpointStatus>,
     pub corruption: Mutex<Option<StorageError>>,
+    pub segment_reports: SegmentReports,
     /// The error of each stage that has not succeeded since.
     pub errors: Mutex<BTreeMap<Stage, StorageError>>,
     /// Followers apply the same log, and would all flush at the same moment with equal scales.
@@ -74,6 +76,7 @@ impl Background {
         Self {
             checkpoint: watch::Sender::default(),
             corruption: Mutex::default(),
+            segment_reports: SegmentReports::default(),
             errors: Mutex::default(),
             checkpoint_scale_factor: 1.0
                 - CHECKPOINT_SCALE_SPREAD * (hash as f64 / u64::MAX as f64),
@@ -227,7 +230,14 @@ impl Database {
         let verified_bytes = if scrub.is_log_verified {
             self.store.run_scrub()?
         } else {
+            let reports = &self.background.segment_reports;
+            if !scrub.log_scrubber.is_in_pass() {
+                reports.begin_pass();
+            }
             let result = scrub.log_scrubber.run_step(LOG_SCRUB_STEP_BYTES);
+            if matches!(result, Ok(true)) {
+                reports.finish_pass(&self.log);
+            }
             scrub.is_log_verified = match &result {
                 Ok(is_complete) => *is_complete,
                 // Recovery may need a later segment, whose damage must be found too.
@@ -237,7 +247,7 @@ impl Database {
             Some(if result? {
                 0
             } else {
-                LOG_SCRUB_STEP_BYTES as u64
+                scrub.log_scrubber.get_step_bytes() as u64
             })
         };
         if let Some(bytes) = verified_bytes {

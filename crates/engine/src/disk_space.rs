@@ -10,20 +10,17 @@
 //! checkpoints, because only those free log and deleted rows. [`ReserveAccess`] keeps the last
 //! space for a start.
 
-use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use waybill_vfs::{FileSystem, IoContext, OpenMode, StorageError};
+use waybill_vfs::{IoContext, StorageError};
 use waybill_wal::Lsn;
 
-use crate::{Database, DatabaseOptions, LOG_DIRECTORY_NAME};
+use crate::reserve_file::{MAX_BASE_BYTES, get_base_bytes};
+use crate::{Database, Stage};
 
-const RESERVE_FILE_NAME: &str = "reserve";
-/// A start needs space for a few small files and one log segment of the minimum length.
-const MAX_RESERVE_FILE_BYTES: u64 = 8 << 20;
-const CRITICAL_RESERVE_DIVISOR: u64 = 8;
+pub(crate) const CRITICAL_RESERVE_DIVISOR: u64 = 8;
 /// The minimum time between the checkpoints of a low disk, each of which adds a run to its tables.
 const LOW_DISK_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -55,7 +52,6 @@ pub enum ReserveAccess {
 #[derive(Default)]
 struct Monitor {
     level: DiskLevel,
-    has_reserve_file: bool,
     /// The applied LSN at the last checkpoint request.
     checkpoint_lsn: Lsn,
     next_checkpoint_time: Duration,
@@ -100,6 +96,12 @@ impl Database {
         } else {
             DiskLevel::Critical
         }
+    }
+
+    /// Returns the frames that can be appended at [`DiskLevel::Normal`].
+    pub(crate) fn get_bytes_before_low_disk(&self) -> u64 {
+        (self.disk_space.low_appended_bytes.load(Relaxed))
+            .saturating_sub(self.pipeline.get_appended_bytes())
     }
 
     /// Returns the free disk space at the last measurement.
@@ -149,7 +151,13 @@ impl Database {
     pub(crate) fn run_space_check(&self) -> Result<bool, StorageError> {
         let monitor = &mut *self.disk_space.monitor.lock();
         let initial_level = self.get_disk_level();
-        let available_bytes = self.measure_disk_space()?;
+        if self.exhaustion.is_writer_waiting.swap(false, Relaxed) {
+            self.signals.wake_stage(Stage::Write);
+        }
+        let unflushed_bytes = (self.log).get_frame_bytes_after(self.get_checkpoint_position_lsn());
+        // Files have indexes and filters, and the spare segments grow with the log.
+        let flush_bytes = unflushed_bytes + unflushed_bytes / 2;
+        let available_bytes = self.measure_disk_space(flush_bytes)?;
         let level = self.get_disk_level();
         if level < initial_level.max(monitor.level) {
             // Wakes a follower's receiver, which waits for capacity.
@@ -160,14 +168,14 @@ impl Database {
             if was_low {
                 tracing::info!(available_bytes, "the disk has space again");
             }
-            self.restore_reserve_file(monitor)?;
+            self.resize_reserve_file(flush_bytes)?;
             return Ok(false);
         }
         if !was_low {
             tracing::warn!(available_bytes, "the disk is almost full");
             // The first frame after a start needs a new segment, and the checkpoint below can take
             // all free space.
-            if let Err(error) = self.log.reserve_segment() {
+            if let Err(error) = self.log.reserve_spares(1) {
                 tracing::warn!(%error, "cannot reserve a log segment");
             }
         }
@@ -180,40 +188,24 @@ impl Database {
             monitor.next_checkpoint_time = now + LOW_DISK_CHECKPOINT_INTERVAL;
             self.schedule_checkpoint();
         }
-        self.restore_reserve_file(monitor)?;
+        self.resize_reserve_file(flush_bytes)?;
         Ok(is_checkpoint_due)
     }
 
-    fn restore_reserve_file(&self, monitor: &mut Monitor) -> Result<(), StorageError> {
-        let path = get_reserve_file_path(&self.directory);
-        monitor.has_reserve_file &= self.file_system.exists(&path).context("access", &path)?;
-        monitor.has_reserve_file &= !self.exhaustion.has_used_reserve.swap(false, Relaxed);
-        if !monitor.has_reserve_file && !self.exhaustion.is_over_quota.load(Relaxed) {
-            let log_directory = self.directory.join(LOG_DIRECTORY_NAME);
-            monitor.has_reserve_file =
-                create_reserve_file(&*self.file_system, &log_directory, &self.options)?;
-        }
-        Ok(())
-    }
-
     /// Returns the available bytes.
-    fn measure_disk_space(&self) -> Result<u64, StorageError> {
+    fn measure_disk_space(&self, flush_bytes: u64) -> Result<u64, StorageError> {
         let pipeline = &self.pipeline;
         let written_bytes = pipeline.get_appended_bytes();
         let written_bytes = written_bytes.saturating_sub(pipeline.get_unapplied_bytes());
-        let unflushed_bytes = self
-            .log
-            .get_frame_bytes_after(self.get_checkpoint_position_lsn());
         let log_capacity_bytes = self.log.get_written_bytes() + self.log.get_spare_bytes();
         let available_bytes = self.file_system.get_available_bytes(&self.directory);
         let mut available_bytes = available_bytes.context("access", &self.directory)?;
 
         let reserve_bytes = self.options.disk_reserve_bytes;
-        // Files have indexes and filters, and the spare segments grow with the log.
-        let flush_bytes = unflushed_bytes + unflushed_bytes / 2;
+        let flush_bytes = flush_bytes.saturating_sub(self.get_reserved_flush_bytes()?);
         let critical_bytes = reserve_bytes / CRITICAL_RESERVE_DIVISOR + flush_bytes;
         let low_bytes = reserve_bytes.max(critical_bytes);
-        if self.probe_quota(low_bytes.max(MAX_RESERVE_FILE_BYTES), available_bytes)? {
+        if self.probe_quota(low_bytes.max(MAX_BASE_BYTES), available_bytes)? {
             available_bytes = 0;
         }
         let get_limit = |required_bytes: u64| {
@@ -228,10 +220,12 @@ impl Database {
         disk_space
             .critical_appended_bytes
             .store(critical_limit, Relaxed);
+        let borrowed_bytes = self.reserve_file.borrowed_bytes.load(Relaxed);
         let get_log_limit = |kept_bytes: u64| {
-            log_capacity_bytes.saturating_add(available_bytes.saturating_sub(kept_bytes))
+            let free_bytes = available_bytes.saturating_add(borrowed_bytes);
+            log_capacity_bytes.saturating_add(free_bytes.saturating_sub(kept_bytes))
         };
-        let file_bytes = get_reserve_file_bytes(&self.options);
+        let file_bytes = get_base_bytes(&self.options);
         (disk_space.resolve_written_bytes).store(get_log_limit(file_bytes / 2), Relaxed);
         (disk_space.deletion_written_bytes).store(get_log_limit(file_bytes / 4), Relaxed);
         Ok(available_bytes)
@@ -256,64 +250,4 @@ impl Database {
             self.options.disk_reserve_bytes
         ))
     }
-}
-
-pub(crate) fn get_reserve_file_path(directory: &Path) -> PathBuf {
-    directory.join(LOG_DIRECTORY_NAME).join(RESERVE_FILE_NAME)
-}
-
-pub(crate) fn get_reserve_file_bytes(options: &DatabaseOptions) -> u64 {
-    (options.disk_reserve_bytes / CRITICAL_RESERVE_DIVISOR).min(MAX_RESERVE_FILE_BYTES)
-}
-
-/// Sets space aside in `log_directory` for a start on a full disk, if twice as much then remains
-/// free. Returns whether it did.
-pub fn create_reserve_file(
-    file_system: &dyn FileSystem,
-    log_directory: &Path,
-    options: &DatabaseOptions,
-) -> Result<bool, StorageError> {
-    let path = log_directory.join(RESERVE_FILE_NAME);
-    let length = get_reserve_file_bytes(options);
-    if length == 0
-        || file_system
-            .get_available_bytes(log_directory)
-            .context("access", log_directory)?
-            < 3 * length
-    {
-        return Ok(false);
-    }
-    let mode = if file_system.exists(&path).context("access", &path)? {
-        OpenMode::Write
-    } else {
-        OpenMode::Create
-    };
-    let file = file_system.open(&path, mode).context("create", &path)?;
-    file.allocate(length).context("allocate", &path)?;
-    Ok(true)
-}
-
-/// Frees the space that the database in `directory` keeps for a start, if the disk has less than
-/// that available. Must precede the first write of a process.
-pub fn release_reserve_file(
-    file_system: &dyn FileSystem,
-    directory: &Path,
-) -> Result<(), StorageError> {
-    let available_bytes = file_system.get_available_bytes(directory);
-    if available_bytes.context("access", directory)? < MAX_RESERVE_FILE_BYTES {
-        remove_reserve_file(file_system, directory)?;
-    }
-    Ok(())
-}
-
-pub(crate) fn remove_reserve_file(
-    file_system: &dyn FileSystem,
-    directory: &Path,
-) -> Result<(), StorageError> {
-    let path = get_reserve_file_path(directory);
-    if file_system.exists(&path).context("access", &path)? {
-        tracing::warn!(path = %path.display(), "the disk is full; releasing the reserve file");
-        file_system.remove_file(&path).context("remove", &path)?;
-    }
-    Ok(())
 }

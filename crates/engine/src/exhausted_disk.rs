@@ -1,24 +1,24 @@
-//! Reacts to background steps that fail for lack of space: because another program has filled the
+//! Reacts to steps that fail for lack of space: because another program has filled the
 //! disk, or because of a quota, which the free space of the file system does not show.
 
-use std::io::ErrorKind::{NotFound, QuotaExceeded, StorageFull};
+use std::collections::VecDeque;
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use waybill_vfs::{IoContext, OpenMode, StorageError};
 
-use crate::disk_space::{get_reserve_file_bytes, get_reserve_file_path};
+use crate::commit::Submission;
+use crate::reserve_file::get_reserve_file_path;
 use crate::{Database, Stage};
 
 const QUOTA_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Exhaustion {
-    /// Held while a step uses a part of the reserve file.
-    reserve_lock: Mutex<()>,
-    /// Set after each such step, which can leave the file too short.
-    pub has_used_reserve: AtomicBool,
+    /// Set while the next frames lack a segment, until the next measurement of the free space.
+    pub is_writer_waiting: AtomicBool,
     /// Set from an `EDQUOT` until a probe succeeds.
     pub is_over_quota: AtomicBool,
     next_probe_time: Mutex<Duration>,
@@ -29,7 +29,7 @@ pub(crate) fn is_out_of_space(error: &StorageError) -> bool {
 }
 
 /// Returns whether the operation with this `result` had enough space.
-fn check_space(result: Result<(), StorageError>) -> Result<bool, StorageError> {
+pub(crate) fn check_space(result: Result<(), StorageError>) -> Result<bool, StorageError> {
     match result {
         Err(error) if is_out_of_space(&error) => Ok(false),
         result => result.map(|()| true),
@@ -37,53 +37,55 @@ fn check_space(result: Result<(), StorageError>) -> Result<bool, StorageError> {
 }
 
 impl Database {
-    /// Runs `step` of the store. If it lacks space and `frees_space` holds, repeats it with half of the
-    /// reserve file, because only a new manifest frees deleted rows. The other half stays for a start.
-    pub(crate) fn run_with_reserve(
+    /// Allocates log for `submissions` before they get LSNs, or returns why they must be refused.
+    /// Their frames can be longer, so the writer checks again.
+    pub(crate) fn reserve_space_for_requests(
         &self,
-        step: impl Fn() -> Result<bool, StorageError>,
-        frees_space: impl FnOnce() -> bool,
-    ) -> Result<bool, StorageError> {
-        let step_error = match step() {
-            Err(error) if is_out_of_space(&error) => error,
-            result => return result,
-        };
-        self.record_quota_error(&step_error);
-        let Some(_lock) = self
-            .exhaustion
-            .reserve_lock
-            .try_lock()
-            .filter(|_| frees_space())
-        else {
-            return Err(step_error);
-        };
-        let path = get_reserve_file_path(&self.directory);
-        let file = match self.file_system.open(&path, OpenMode::Write) {
-            Err(error) if error.kind() == NotFound => return Err(step_error),
-            result => result.context("open", &path)?,
-        };
-        let full_length = get_reserve_file_bytes(&self.options);
-        let kept_length = full_length / 2;
-        if file.get_length().context("access", &path)? <= kept_length {
-            return Err(step_error);
-        }
-        // A journaling file system reuses the blocks only after the sync.
-        let truncation = file.set_length(kept_length).and_then(|()| file.sync_data());
-        let result = truncation.context("truncate", &path).and_then(|()| step());
-        self.exhaustion.has_used_reserve.store(true, Relaxed);
-        // Space that stayed free would go to the program that has filled the disk.
-        let available_bytes = self.file_system.get_available_bytes(&self.directory);
-        let allocation = available_bytes
-            .and_then(|bytes| file.allocate(kept_length.saturating_add(bytes).min(full_length)));
-        check_space(allocation.context("allocate", &path))?;
-        result
+        submissions: &VecDeque<Submission>,
+    ) -> Option<&'static str> {
+        let sizes = submissions
+            .iter()
+            .map(|submission| submission.request.get_size_bytes() as u64);
+        let request_bytes = sizes.sum::<u64>().min(self.get_bytes_before_low_disk());
+        (request_bytes > 0
+            && !self.reserve_log_space(request_bytes + self.pipeline.get_unwritten_bytes()))
+        .then_some("the disk or its quota has no space for the log")
     }
 
-    /// Makes the disk count as full if `error` is an `EDQUOT`. The log has its spare segments by
-    /// then, so writes are refused before one of them fails.
+    /// Returns whether the writer may append frames that need `spare_bytes` of spare segments.
+    /// Otherwise they wait, because they have LSNs and cannot be refused.
+    pub(crate) fn reserve_space_for_writer(&self, spare_bytes: u64) -> bool {
+        let is_waiting = &self.exhaustion.is_writer_waiting;
+        let has_space = !is_waiting.load(Relaxed) && self.reserve_log_space(spare_bytes);
+        is_waiting.fetch_or(!has_space, Relaxed);
+        has_space
+    }
+
+    /// Returns `false` only for a lack of space. The writer meets any other error again, and stops.
+    fn reserve_log_space(&self, frame_bytes: u64) -> bool {
+        let reserve = || {
+            self.log
+                .reserve_spares(frame_bytes)
+                .err()
+                .filter(is_out_of_space)
+        };
+        let error = reserve().and_then(|error| {
+            if self.return_borrowed_space() {
+                reserve()
+            } else {
+                Some(error)
+            }
+        });
+        error
+            .inspect(|error| self.record_quota_error(error))
+            .is_none()
+    }
+
+    /// Makes the disk count as full if `error` is an `EDQUOT`.
     pub(crate) fn record_quota_error(&self, error: &StorageError) {
-        if error.get_io_kind() == Some(QuotaExceeded) {
-            self.exhaustion.is_over_quota.store(true, Relaxed);
+        if error.get_io_kind() == Some(QuotaExceeded)
+            && !self.exhaustion.is_over_quota.swap(true, Relaxed)
+        {
             self.signals.wake_stage(Stage::CheckDisk);
         }
     }

@@ -36,9 +36,11 @@ mod progress;
 mod quorum_gate;
 mod recovery;
 mod replay;
+mod reserve_file;
 mod rewind;
 mod row_validator;
 mod runtime;
+mod segment_reports;
 mod stage;
 mod table_repair;
 mod write_load;
@@ -51,7 +53,7 @@ pub use commit::{
 };
 pub use database::{CheckpointPin, Database};
 pub use digest::{compute_cancellable_digest, compute_digest};
-pub use disk_space::{DiskLevel, create_reserve_file, release_reserve_file};
+pub use disk_space::DiskLevel;
 pub use feed::{Change, FeedSink};
 pub use format::inspect::{
     get_commit_time, get_commit_uptime_ms, get_epoch_id, get_epoch_term, is_maintenance_commit,
@@ -69,6 +71,7 @@ pub use memory_plan::MemoryPlan;
 pub use options::DatabaseOptions;
 pub use recovery::{LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, create_database};
 pub use replay::Epoch;
+pub use reserve_file::{create_reserve_file, release_reserve_file};
 pub use rewind::rewind_database;
 pub use runtime::scheduling::ThreadClass;
 pub use runtime::workers::Workers;

@@ -12,11 +12,11 @@ use waybill_wal::{
 };
 
 use crate::commit_ids::{CommitIdWriter, CommitIds, create_id_validators};
-use crate::disk_space::remove_reserve_file;
 use crate::exhausted_disk::is_out_of_space;
 use crate::format::operand::RowMerger;
 use crate::quorum_gate::QuorumGate;
 use crate::replay::{CheckpointMetadata, Replayer};
+use crate::reserve_file::remove_reserve_file;
 use crate::row_validator::create_row_validators;
 use crate::{Catalog, DatabaseOptions, release_reserve_file};
 

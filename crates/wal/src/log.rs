@@ -275,12 +275,11 @@ impl Log {
         self.spares.prepare(self.choose_segment_bytes(), space)
     }
 
-    /// If no spare segment is ready, creates the one that the writer would create on this disk.
-    pub fn reserve_segment(&self) -> Result<()> {
-        if self.get_spare_bytes() == 0 {
-            self.spares.add(self.take_spare()?);
-        }
-        Ok(())
+    /// Creates spare segments, as the writer would on this disk, until they hold `frame_bytes` of
+    /// frames. A failed call can be repeated.
+    pub fn reserve_spares(&self, frame_bytes: u64) -> Result<()> {
+        let min_length = self.options.choose_segment_bytes(0);
+        (self.spares).reserve(frame_bytes, self.choose_segment_bytes(), min_length)
     }
 
     /// Returns the total length of the spare segments.

@@ -10,6 +10,7 @@ pub struct LogScrubber {
     log: Arc<Log>,
     /// The cursor of the running pass, and the LSN that was durable when it began.
     pass: Option<(LogCursor, Lsn)>,
+    step_bytes: usize,
 }
 
 impl LogScrubber {
@@ -18,6 +19,7 @@ impl LogScrubber {
         Self {
             log: log.clone(),
             pass: None,
+            step_bytes: 0,
         }
     }
 
@@ -30,7 +32,7 @@ impl LogScrubber {
             (LogCursor::open_at_start(log), end_lsn)
         });
         match cursor.read_stored(max_bytes) {
-            Ok(_) => {}
+            Ok(batch) => self.step_bytes = batch.get_length(),
             Err(CursorError::Truncated) => *cursor = LogCursor::open_at_start(log),
             Err(CursorError::Storage(error)) => return Err(error),
         }
@@ -41,6 +43,16 @@ impl LogScrubber {
             self.pass = None;
         }
         Ok(is_complete)
+    }
+
+    /// Returns the length of the frames that were last verified. A step ends with its segment.
+    pub fn get_step_bytes(&self) -> usize {
+        self.step_bytes
+    }
+
+    /// Returns whether the next step continues a pass.
+    pub fn is_in_pass(&self) -> bool {
+        self.pass.is_some()
     }
 
     /// Continues the pass after the segment at which the last step has failed. Returns whether that

@@ -166,6 +166,16 @@ impl Pipeline {
         self.appended_bytes.load(SeqCst)
     }
 
+    /// Returns the length of the frames that wait for the log writer.
+    pub fn get_unwritten_bytes(&self) -> u64 {
+        self.appended
+            .lock()
+            .batches
+            .iter()
+            .map(|batch| batch.get_length() as u64)
+            .sum()
+    }
+
     pub fn get_unapplied_bytes(&self) -> u64 {
         self.unapplied_bytes.load(SeqCst)
     }

@@ -1,6 +1,5 @@
 //! A disk that fills, and the remedies.
 
-use std::io::ErrorKind;
 use std::path::Path;
 
 use waybill_engine::{DatabaseOptions, DiskLevel, Stage};
@@ -101,9 +100,7 @@ fn node_restarts_on_a_disk_without_any_space() {
     primary.commit("TABLE.DROP - t");
 }
 
-/// Open bug: `journal/bug-repeated-fills-exhaust-reserve-file.md`.
 #[test]
-#[should_panic(expected = ".spare\", cause: Os { code: 28")]
 fn node_restarts_although_the_disk_fills_during_each_stop() {
     let mut primary = create_primary();
     primary.commit("COMMIT - PUT t a 1 n 1");
@@ -329,14 +326,6 @@ fn assert_starts_within_memory_limit(primary: &Primary, disk: &FaultFileSystem) 
     );
 }
 
-/// Open bug: `journal/bug-epoch-frame-waits-for-flush.md`.
-#[test]
-#[should_panic(expected = "free disk space or raise --memory-limit")]
-fn node_starts_within_the_memory_limit_although_no_flush_fits() {
-    let (primary, disk) = crash_with_open_import(160);
-    assert_starts_within_memory_limit(&primary, &disk);
-}
-
 #[test]
 fn restarted_primary_applies_its_epoch_frame_although_no_flush_fits() {
     let (primary, disk) = crash_with_open_import(60);
@@ -462,9 +451,7 @@ fn drop_frees_space_although_the_unflushed_rows_of_its_table_do_not_fit() {
     assert_frees_space(&fill_disk_before_flush("t"), "TABLE.DROP - t");
 }
 
-/// Open bug: `journal/bug-drop-on-full-disk-frees-nothing.md`.
 #[test]
-#[should_panic(expected = "TABLE.DROP - t has freed no space")]
 fn drop_frees_space_although_the_unflushed_rows_of_another_table_do_not_fit() {
     assert_frees_space(&fill_disk_before_flush("u"), "TABLE.DROP - t");
 }
@@ -538,20 +525,43 @@ fn quota_refuses_writes_until_it_is_raised_or_space_is_freed() {
     }
 }
 
-/// Open bug: `journal/bug-exhausted-inodes.md`.
 #[test]
-#[should_panic(expected = "the quota has stopped the node")]
-fn commit_beyond_the_spare_segments_does_not_stop_a_node_without_quota() {
+fn commit_beyond_the_spare_segments_is_refused_without_quota() {
     let primary = create_primary();
     primary.disk.set_quota(Some(primary.disk.get_used_bytes()));
     run_failing_stages(&primary, 3);
+    let commit = format!("COMMIT - {}", generate_puts("k", 3000));
 
-    drop(primary.submit(&format!("COMMIT - {}", generate_puts("k", 3000))));
+    let mut pending = primary.submit(&commit);
     run_failing_stages(&primary, 3);
 
-    let failure = primary.database.subscribe_failure().borrow().clone();
-    assert!(
-        failure.is_none_or(|error| error.get_io_kind() != Some(ErrorKind::QuotaExceeded)),
-        "the quota has stopped the node"
-    );
+    assert!(pending.poll_reply().unwrap().starts_with("TRYAGAIN"));
+    primary.disk.set_quota(None);
+    run_failing_stages(&primary, 3);
+    primary.commit(&commit);
+}
+
+#[test]
+fn frames_that_have_lsns_wait_for_a_segment() {
+    let primary = create_primary();
+    let lsn = primary.commit(&format!("COMMIT - {}", generate_puts("k", 3000)));
+    let disk = create_disk();
+    let follower = primary.open_follower(&disk);
+    let run_stages =
+        || (0..10).for_each(|_| drop(Stage::ALL.map(|stage| follower.run_stage(stage))));
+    run_stages();
+    disk.set_quota(Some(disk.get_used_bytes()));
+    let mut cursor = primary.database.get_log().open_cursor(0).unwrap().unwrap();
+    while cursor.get_position().lsn < lsn {
+        follower.append_frames(cursor.read_batch(usize::MAX).unwrap());
+    }
+
+    run_stages();
+
+    assert!(follower.subscribe_failure().borrow().is_none());
+    assert!(follower.get_background_error().unwrap().contains("quota"));
+    assert_eq!(follower.get_applied_lsn(), 0);
+    disk.set_quota(None);
+    run_stages();
+    assert_eq!(follower.get_applied_lsn(), lsn);
 }

@@ -231,3 +231,29 @@ fn synchronous_follower_withholds_acknowledgements_during_its_checkpoint_past_th
     let restarted = primary.open_follower(&disk.simulate_power_loss());
     assert_eq!(restarted.get_view().get_lsn(), commit_lsn);
 }
+
+#[test]
+fn report_ends_once_the_scrub_has_verified_its_segment() {
+    let primary = Primary::create();
+    fill_segments(&primary);
+    let paths = list_segments(&primary.disk);
+    let flip_bit = |index: usize| primary.disk.flip_bit(&paths[index], 4100 * 8);
+    let scrub_and_get_report = || {
+        for _ in 0..100 {
+            primary.clock.advance(3600);
+            drop(primary.database.run_stage(Stage::Scrub));
+        }
+        (primary.database.get_corruption()).map(|error| error.to_string())
+    };
+    let names_segment = |report: Option<String>, index: usize| {
+        report.is_some_and(|text| text.contains(paths[index].to_str().unwrap()))
+    };
+    (0..2).for_each(flip_bit);
+    assert!(names_segment(scrub_and_get_report(), 0));
+
+    // The device returns the right bytes again.
+    flip_bit(0);
+    assert!(names_segment(scrub_and_get_report(), 1));
+    flip_bit(1);
+    assert_eq!(scrub_and_get_report(), None);
+}

@@ -75,6 +75,9 @@ fn create_stopped_follower(
     }
     cluster.wait_for_convergence(follower);
     cluster.take_checkpoint(follower);
+    // Another program also takes the room for a flush that the reserve file gives up.
+    leave_free_bytes(&cluster, follower, free_bytes);
+    cluster.run_for(Duration::from_secs(1));
     leave_free_bytes(&cluster, follower, free_bytes);
     cluster.wait_until(|cluster| {
         cluster.get_database(follower).get_disk_level() == DiskLevel::Critical

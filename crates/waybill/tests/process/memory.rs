@@ -95,7 +95,8 @@ fn scans_after_a_start_on_a_full_disk_keep_the_memory_limit() {
     client.execute_for_number(&format!("COMMIT - IMPORT {import_id} 340"));
     primary.kill();
     let file_system = primary.disk.get_file_system();
-    // Another program takes the space of the spilled files and of the spare segments.
+    // Another program takes the space of the spilled files, the spare segments and the reserve file.
+    std::fs::remove_file(primary.disk.list_files("wal", "reserve").remove(0)).unwrap();
     let mut files = file_system.list_files();
     files.retain(|path, _| {
         let path = path.to_str().unwrap();
