@@ -97,6 +97,7 @@ pub fn parse_address(text: &str) -> Result<String, &'static str> {
     let address = text.trim();
     match address.rsplit_once(':') {
         _ if address.contains('/') => Err("expected HOST:PORT without a scheme or a path"),
+        _ if address.contains([',', ' ']) => Err("expected one HOST:PORT, not a list"),
         Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => {
             Ok(address.to_owned())
         }

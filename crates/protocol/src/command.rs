@@ -240,7 +240,17 @@ impl<'a> Command<'a> {
             // These take effect whatever their arguments, as the client pipelines requests after them.
             CommandKind::BeginMulti => return Ok(Self::BeginMulti),
             CommandKind::SelectDatabase => {
-                let is_default = arguments.eq([b"0"]);
+                let index = arguments.next().filter(|_| arguments.is_empty());
+                let is_number = |text: &[u8]| {
+                    str::from_utf8(text).is_ok_and(|text| text.parse::<i64>().is_ok())
+                };
+                if !index.is_some_and(is_number) {
+                    return Err(Error::invalid(
+                        "SQL is not supported, and SELECT takes only the database 0; read with READ GET \
+                         table key or READ SCAN table LIMIT n",
+                    ));
+                }
+                let is_default = index == Some(b"0");
                 return Ok(Self::SelectDatabase { is_default });
             }
             CommandKind::ExecuteMulti => Self::ExecuteMulti,

@@ -98,6 +98,11 @@ pub enum ServerError {
          or WAYBILL_ADVERTISE to a HOST:PORT of this node that survives its restarts"
     )]
     WildcardAdvertised(String),
+    /// The node would wait for itself.
+    #[error(
+        "--follow {0} is this node's own address; name another node, or omit --follow for the first one"
+    )]
+    FollowsItself(String),
     /// Authentication is on, but no follower or operator could connect.
     #[error(
         "a read or write password needs an admin password too; set --admin-password-file or \
@@ -157,6 +162,14 @@ pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<
         return Err(ServerError::WildcardAdvertised(
             node_options.advertise_address,
         ));
+    }
+    let own_addresses = [&node_options.advertise_address, &address.to_string()];
+    if let Some(upstream) = options
+        .follow
+        .as_ref()
+        .filter(|upstream| own_addresses.contains(upstream))
+    {
+        return Err(ServerError::FollowsItself(upstream.clone()));
     }
     let memory_plan = node_options.database.get_memory_plan();
     memory_governor::prepare_process(memory_plan);

@@ -380,3 +380,13 @@ fn reseed_ends_the_waits_and_snapshots_of_the_old_database_and_no_read_goes_back
         observer.get_info_number("snapshot_count") == 0
     });
 }
+
+#[test]
+fn sql_is_refused_and_leaves_the_connection_usable() {
+    let primary = Node::create_primary("");
+    let mut connection = primary.connect();
+    for command in ["SELECT * FROM t", "SELECT now()", "SELECT 1 FROM t"] {
+        assert_contains(&connection.execute(command), "SQL is not supported");
+    }
+    connection.execute_for_number("COMMIT - PUT t a 0");
+}

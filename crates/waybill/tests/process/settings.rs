@@ -196,3 +196,19 @@ fn binary_and_python_client_have_the_newest_version_of_the_changelog() {
         &format!("\nversion = \"{version}\""),
     );
 }
+
+#[test]
+fn follow_takes_one_address_of_another_node() {
+    let (directory, address) = (
+        tempfile::tempdir().unwrap(),
+        crate::harness::generate_listen_address(),
+    );
+    for (upstream, expected) in [
+        (format!("127.0.0.1:1,{address}"), "not a list"),
+        (address.clone(), "this node's own address"),
+    ] {
+        let arguments = format!("serve --data-dir data --listen {address} --follow {upstream}");
+        let output = crate::harness::run_in_directory(&arguments, directory.path());
+        assert_contains(&output.expect_status(2).stderr, expected);
+    }
+}
