@@ -402,3 +402,20 @@ def test_forked_processes_share_no_connection(client, shipments):
             os._exit(exit_status)
     count_scans("parent")
     assert os.waitpid(child_pid, 0)[1] == 0
+
+
+def test_feed_selects_tables_and_prefixes(client, shipments):
+    other = Table(f"{shipments.name}_other", Shipment)
+    client.create_table(other)
+    feeds = [
+        client.open_feed(tables=[other.name]),
+        client.open_feed(tables=[(shipments, "b"), other]),
+    ]
+    client.commit(Transaction().delete(shipments, "a"))
+    client.commit(Transaction().delete(shipments, "a").delete(shipments, "b1").delete(other, "c"))
+    for feed, expected in zip(feeds, [[b"c"], [b"b1", b"c"]], strict=True):
+        [transaction] = feed.read_page(60)
+        assert [change.key for change in transaction.changes] == expected
+    for tables in [[], "shipments", (shipments, "b")]:
+        with pytest.raises(ValueError, match="tables must be"):
+            client.open_feed(tables=tables)

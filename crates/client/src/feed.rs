@@ -60,6 +60,8 @@ pub enum Change {
     },
     /// Drops a column with its values.
     DropColumn { table: String, column: String },
+    /// Changes nothing, and gives the types of the rows that follow. See [`ChangeFeed::with_types`].
+    Types { table: TableDefinition },
     /// Drops a table with its rows.
     DropTable { table: String },
     /// The rows with a version below `before_lsn` were deleted.
@@ -70,7 +72,7 @@ impl Change {
     /// Returns the name of the table that the change affects.
     pub fn get_table(&self) -> &str {
         match self {
-            Self::CreateTable { table, .. } => &table.name,
+            Self::CreateTable { table, .. } | Self::Types { table } => &table.name,
             Self::Put { table, .. }
             | Self::Merge { table, .. }
             | Self::PutIfAbsent { table, .. }
@@ -136,6 +138,8 @@ impl FeedPage {
 pub struct ChangeFeed {
     client: Client,
     cursor: String,
+    /// The arguments of each request that select and describe changes.
+    options: Command,
     /// The time of the first request for `NOW`, and the highest LSN that was known then.
     start: Option<(Instant, Option<Lsn>)>,
 }
@@ -153,6 +157,7 @@ impl Client {
             client: self.clone_without_connections(),
             start: None,
             cursor: cursor.to_string(),
+            options: Command::default(),
         }
     }
 
@@ -168,6 +173,29 @@ impl Client {
 }
 
 impl ChangeFeed {
+    /// Limits the feed to `table` and those of other such calls. The node skips all other changes,
+    /// and the transactions that have only those.
+    pub fn with_table(self, table: &str) -> Self {
+        self.with_prefix(table, "")
+    }
+
+    /// As [`Self::with_table`], for the rows whose key starts with `prefix`. The feed also has the
+    /// table's schema changes and expiries, and each whole range delete that covers such a key.
+    pub fn with_prefix(mut self, table: &str, prefix: impl AsRef<[u8]>) -> Self {
+        self.options
+            .add("TABLE")
+            .add(table)
+            .add("PREFIX")
+            .add(prefix);
+        self
+    }
+
+    /// Makes a [`Change::Types`] precede the rows of each table on a page, and after a schema change.
+    pub fn with_types(mut self) -> Self {
+        self.options.add("TYPES");
+        self
+    }
+
     /// Returns the position after the last page. Store it together with the effects of that page.
     pub fn get_cursor(&self) -> &str {
         &self.cursor
@@ -204,7 +232,7 @@ impl ChangeFeed {
                 needs_current_node,
                 ..ReadPolicy::default()
             };
-            let (cursor, page, _) = self.request_page(policy).await?;
+            let (cursor, page, _) = self.request_page(policy, &self.options).await?;
             let lsn = parse_cursor_lsn(&cursor)?;
             if page.transaction_count > 0 && lsn > self.client.get_session_lsn() {
                 self.client.observe_lsn(lsn);
@@ -235,7 +263,7 @@ impl ChangeFeed {
             needs_current_node: true,
             ..ReadPolicy::default()
         };
-        let (cursor, page, node) = self.request_page(policy).await?;
+        let (cursor, page, node) = self.request_page(policy, &Command::default()).await?;
         let lsn = match page.decode_transactions().next() {
             Some(first) => first?.lsn.saturating_sub(1),
             None => parse_cursor_lsn(&cursor)?,
@@ -244,9 +272,13 @@ impl ChangeFeed {
     }
 
     /// Returns the cursor after the next page, that page, and its node.
-    async fn request_page(&self, policy: ReadPolicy) -> Result<(String, FeedPage, NodeIndex)> {
+    async fn request_page(
+        &self,
+        policy: ReadPolicy,
+        options: &Command,
+    ) -> Result<(String, FeedPage, NodeIndex)> {
         let mut command = Command::new("FEED.READ").keep_reply_encoded();
-        command.add(&self.cursor).add("PARTIAL");
+        command.add(&self.cursor).append(options);
         command.add("LIMIT").add_integer(CHANGE_LIMIT);
         command
             .add("WAIT")
@@ -317,6 +349,12 @@ fn decode_change(decoder: &mut Decoder) -> Result<Change> {
                 columns: decoder.read_map(Decoder::read_string, decode_column_type)?,
             },
             key_prefix_length: decoder.read_optional(Decoder::read_u64)?,
+        },
+        (b"types", 3) => Change::Types {
+            table: TableDefinition {
+                name: table,
+                columns: decoder.read_map(Decoder::read_string, decode_column_type)?,
+            },
         },
         (b"add_column", 4) => Change::AddColumn {
             table,

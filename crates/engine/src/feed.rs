@@ -76,6 +76,25 @@ pub enum Change<'a> {
     },
 }
 
+impl Change<'_> {
+    /// Returns the name of the changed table.
+    pub fn get_table_name(&self) -> &str {
+        match self {
+            Self::CreateTable(definition) => &definition.name,
+            Self::Put { table, .. }
+            | Self::Merge { table, .. }
+            | Self::PutIfAbsent { table, .. }
+            | Self::Delete { table, .. }
+            | Self::DeleteRange { table, .. }
+            | Self::AddColumn(table, _)
+            | Self::RenameColumn(table, ..)
+            | Self::DropColumn(table, _)
+            | Self::DropTable(table)
+            | Self::Expire { table, .. } => &table.name,
+        }
+    }
+}
+
 /// Receives one page of the feed.
 pub trait FeedSink {
     /// Starts or continues the transaction that committed at `lsn`.
@@ -89,6 +108,11 @@ pub trait FeedSink {
 
     /// Returns whether the page should end. The records of one commit frame are never split.
     fn is_full(&self) -> bool;
+
+    /// Returns whether the sink needs the changes of `table`. If not, it may still get some.
+    fn selects_table(&self, _table: &Table) -> bool {
+        true
+    }
 }
 
 impl Database {
@@ -197,14 +221,22 @@ impl<'a> PageReader<'a> {
             return Ok(Continue(()));
         }
         let first_lsn = header.get_first_lsn(commit_lsn);
-        let start = resume_at.unwrap_or((first_lsn, 0));
+        let mut start = resume_at.unwrap_or((first_lsn, 0));
         if !(first_lsn..=commit_lsn).contains(&start.0) {
             return Err(self.reject_cursor());
+        }
+        let mut header = *header;
+        if header
+            .import
+            .take_if(|import| self.can_skip_import(import.first_lsn))
+            .is_some()
+        {
+            start = start.max((header.get_first_lsn(commit_lsn), 0));
         }
         let id = header.id.map(|(id, _)| id);
         self.sink
             .begin_transaction(commit_lsn, header.unix_time_us, id);
-        let progress = self.read_chains(commit_lsn, header, start)?;
+        let progress = self.read_chains(commit_lsn, &header, start)?;
         let mut decoder = Decoder(records);
         while progress.is_continue() && !decoder.0.is_empty() {
             let record = Record::decode(&mut decoder).map_err(|_| self.reject_cursor())?;
@@ -212,6 +244,21 @@ impl<'a> PageReader<'a> {
         }
         self.sink.end_transaction(progress.is_continue());
         Ok(progress)
+    }
+
+    /// Returns whether the committed import `id` is known to have no row that the sink selects.
+    fn can_skip_import(&self, id: Lsn) -> bool {
+        let view = self.database.load_view();
+        let is_unselected = |&id: &_| {
+            let table = view.get_schema().get_current_or_dropped_table(id);
+            table.is_some_and(|table| !self.sink.selects_table(table))
+        };
+        let tables = self
+            .database
+            .pipeline
+            .import_stager
+            .find_committed_tables(id);
+        tables.is_some_and(|tables| !tables.is_empty() && tables.iter().all(is_unselected))
     }
 
     /// Reads the records of a commit's import and chunks, from an offset in a frame.

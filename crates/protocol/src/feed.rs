@@ -3,9 +3,12 @@
 use std::fmt;
 use std::time::Duration;
 
+use crate::limits::{MAX_KEY_BYTES, MAX_NAME_BYTES};
 use crate::{Arguments, Error, Quoted};
 
 const DEFAULT_CHANGE_LIMIT: u32 = 1000;
+/// Each change is compared with every selection of its table.
+const MAX_SELECTION_COUNT: usize = 256;
 /// A waiting request keeps its connection open, also if the client is gone.
 const MAX_WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -62,8 +65,43 @@ impl fmt::Display for FeedCursor {
     }
 }
 
+/// The tables, each with a key prefix, whose changes a request selects. Empty selects all.
+#[derive(Clone, Debug, Default)]
+pub struct FeedFilter(Vec<(Vec<u8>, Vec<u8>)>);
+
+impl FeedFilter {
+    /// Returns whether it selects every change.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns whether it selects any change of `table`.
+    pub fn selects_table(&self, table: &str) -> bool {
+        self.has_prefix(table, |_| true)
+    }
+
+    /// Returns whether it selects the row with `key`.
+    pub fn selects_key(&self, table: &str, key: &[u8]) -> bool {
+        self.has_prefix(table, |prefix| key.starts_with(prefix))
+    }
+
+    /// Returns whether it selects any key in `from..before`, which is not empty.
+    pub fn selects_range(&self, table: &str, from: &[u8], before: &[u8]) -> bool {
+        self.has_prefix(table, |prefix| {
+            from.starts_with(prefix) || (from..before).contains(&prefix)
+        })
+    }
+
+    #[inline]
+    fn has_prefix(&self, table: &str, is_match: impl Fn(&[u8]) -> bool) -> bool {
+        let mut selections = self.0.iter();
+        self.is_empty()
+            || selections.any(|(name, prefix)| name == table.as_bytes() && is_match(prefix))
+    }
+}
+
 /// A parsed `FEED.READ`.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct FeedRequest {
     /// Where the page starts. `None` stands for `NOW`.
     pub cursor: Option<FeedCursor>,
@@ -71,8 +109,10 @@ pub struct FeedRequest {
     pub change_limit: u32,
     /// How long to wait for a commit if there is none after the cursor.
     pub wait_timeout: Duration,
-    /// Whether the client applies changes that are not whole rows.
-    pub accepts_partial_changes: bool,
+    /// The arguments of `TABLE` and `PREFIX`.
+    pub filter: FeedFilter,
+    /// Whether the column types of a table precede its rows.
+    pub includes_types: bool,
 }
 
 impl Arguments<'_> {
@@ -81,7 +121,8 @@ impl Arguments<'_> {
             cursor: None,
             change_limit: DEFAULT_CHANGE_LIMIT,
             wait_timeout: Duration::ZERO,
-            accepts_partial_changes: false,
+            filter: FeedFilter::default(),
+            includes_types: false,
         };
         if !self.take_if_keyword("NOW") {
             let text = self.take_bytes("cursor")?;
@@ -101,9 +142,26 @@ impl Arguments<'_> {
             } else if self.take_if_keyword("WAIT") {
                 let wait_ms: u32 = self.take_number("WAIT")?;
                 request.wait_timeout = Duration::from_millis(wait_ms.into()).min(MAX_WAIT_TIMEOUT);
-            } else if self.take_if_keyword("PARTIAL") {
-                request.accepts_partial_changes = true;
-            } else {
+            } else if self.take_if_keyword("TABLE") {
+                let table = self.take_bytes("TABLE")?;
+                let prefix = match self.take_if_keyword("PREFIX") {
+                    true => self.take_bytes("PREFIX")?,
+                    false => &[],
+                };
+                let selections = &mut request.filter.0;
+                if table.len() > MAX_NAME_BYTES
+                    || prefix.len() > MAX_KEY_BYTES
+                    || selections.len() == MAX_SELECTION_COUNT
+                {
+                    return Err(Error::invalid(format_args!(
+                        "FEED.READ takes at most {MAX_SELECTION_COUNT} TABLE options, each with a name of at \
+                         most {MAX_NAME_BYTES} bytes and a PREFIX of at most {MAX_KEY_BYTES}"
+                    )));
+                }
+                selections.push((table.to_vec(), prefix.to_vec()));
+            } else if self.take_if_keyword("TYPES") {
+                request.includes_types = true;
+            } else if !self.take_if_keyword("PARTIAL") {
                 return Ok(request);
             }
         }

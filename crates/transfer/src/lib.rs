@@ -14,6 +14,7 @@ mod notation;
 mod overload;
 mod postgres_text;
 mod typed_cells;
+mod values;
 
 use std::path::Path;
 
@@ -21,6 +22,7 @@ pub use export::{ExportOptions, ExportReport, export_tables};
 pub use import::{ImportOptions, ImportReport, import_files};
 pub use notation::{write_json_string, write_json_text};
 pub use overload::ignore_memory_refusal;
+pub use values::FieldValue;
 
 /// The file name that stands for standard input or standard output.
 const STANDARD_STREAM: &str = "-";

@@ -129,12 +129,11 @@ pub fn parse_bytes(text: &str) -> Result<Vec<u8>> {
 }
 
 /// Returns `key` itself if that is printable and reads back as the same key, and otherwise its
-/// hexadecimal form. A key equal to `key_name` would read as a repeated header.
-pub fn format_key<'a>(key: &'a [u8], key_name: &str) -> Cow<'a, str> {
+/// hexadecimal form.
+pub fn format_key(key: &[u8]) -> Cow<'_, str> {
     let is_printable_ascii = !has_byte(key, |byte| !(b' '..=b'~').contains(&byte));
     let is_literal = |text: &&str| {
-        *text != key_name
-            && !is_total_label(text)
+        !is_total_label(text)
             && (is_printable_ascii || !text.contains(char::is_control))
             && parse_key(text).is_ok_and(|parsed| *parsed == *key)
     };
@@ -284,8 +283,7 @@ mod tests {
 
         #[test]
         fn key_round_trips(key in proptest::string::bytes_regex(r"(?-u)(\\x)?[ \n\xff0ak]{0,4}").unwrap()) {
-            let text = format_key(&key, "k");
-            prop_assert_ne!(&text, "k");
+            let text = format_key(&key);
             prop_assert_eq!(&*parse_key(&text).unwrap(), &key[..]);
         }
     }

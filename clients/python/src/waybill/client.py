@@ -10,7 +10,7 @@ from typing import Any, Literal
 
 from waybill.commits import Committer, ReturningLsn, check_commit_ids, create_unsent_error
 from waybill.errors import ConnectError, OutcomeUnknownError, PipelineError, WaybillError
-from waybill.feed import ChangeFeed
+from waybill.feed import ChangeFeed, Selection
 from waybill.find import Count, Find, iter_pages
 from waybill.imports import Import
 from waybill.indexes import Index, list_indexes, wait_for_index
@@ -285,13 +285,18 @@ class Client:
         """Pins a state that reflects all that this session has seen, on a node not isolated."""
         return Snapshot(self._session)
 
-    def open_feed(self, cursor: int | str = "NOW") -> ChangeFeed:
+    def open_feed(
+        self, cursor: int | str = "NOW", tables: list[Selection] | None = None
+    ) -> ChangeFeed:
         """Returns the feed after `cursor`: an LSN, an earlier `ChangeFeed.cursor`, or `NOW`.
 
         `NOW` is the time of this call, which then needs a node that is not isolated. Later reads
         of this session reflect what the feed has delivered.
+
+        With `tables`, such as `[shipments, (events, "SP1/")]`, the node skips the changes of other
+        tables and key prefixes, and the transactions that have only those.
         """
-        return ChangeFeed(self._session, cursor)
+        return ChangeFeed(self._session, cursor, tables)
 
     def begin_import(self) -> Import:
         """Opens an import on the primary."""

@@ -13,13 +13,22 @@ from waybill.connection import encode_command
 from waybill.errors import WaybillError
 from waybill.router import ReadPolicy
 from waybill.session import Session
-from waybill.table import Row, T, Table
+from waybill.table import Key, Row, T, Table, encode_key
 
 CHANGE_LIMIT = 10_000
 """The server also limits the bytes of a page."""
 MAX_WAIT_PER_REQUEST_S = 0.25
 """A waiting request looks like one on a frozen or isolated node, so a long wait takes several."""
 UNIX_EPOCH = datetime.fromtimestamp(0, timezone.utc)
+
+Selection = str | Table[Any] | tuple[str | Table[Any], Key]
+"""A table or its name, or a pair of that and a key prefix."""
+
+
+def _encode_selection(selection: Selection) -> tuple[bytes, ...]:
+    table, prefix = selection if isinstance(selection, tuple) else (selection, b"")
+    name = table if isinstance(table, str) else table.name
+    return b"TABLE", name.encode(), b"PREFIX", encode_key(prefix)
 
 
 def _check_table(name: str, table: Table[Any]) -> None:
@@ -194,15 +203,21 @@ def _decode_transaction(reply: Any) -> FeedTransaction:
 class ChangeFeed:
     """A reader of the change feed, for one thread. It continues on another node when one fails."""
 
-    def __init__(self, session: Session, cursor: int | str) -> None:
+    def __init__(self, session: Session, cursor: int | str, tables: list[Selection] | None) -> None:
         self.cursor = str(cursor)
         """The position after the last page. Store it together with the effects of that page."""
         self._session = session
         self._router = session.router
+        if tables is not None and (isinstance(tables, str | tuple) or not tables):
+            raise ValueError(
+                f"tables must be None or a list with at least one entry, got {tables!r}"
+            )
+        self._filter: list[bytes] = []
         if self.cursor.upper() == "NOW":
             # Each attempt of a later request would resolve it anew, and skip the commits between.
             end_cursor, replies = self._request_page(ReadPolicy(needs_current_node=True))
             self.cursor = str(max(session.lsn, replies[-1][0] if replies else int(end_cursor)))
+        self._filter = [word for entry in tables or [] for word in _encode_selection(entry)]
 
     def read_page(self, timeout: float = 5.0) -> list[FeedTransaction]:
         """Returns the next transactions. If there are none, waits for up to `timeout` seconds.
@@ -228,5 +243,5 @@ class ChangeFeed:
 
     def _request_page(self, policy: ReadPolicy) -> Any:
         options = (b"LIMIT", b"%d" % CHANGE_LIMIT, b"WAIT", b"%d" % (policy.wait_timeout * 1000))
-        request = encode_command((b"FEED.READ", self.cursor.encode(), b"PARTIAL", *options))
+        request = encode_command((b"FEED.READ", self.cursor.encode(), *self._filter, *options))
         return self._router.execute_read(request, policy)[0]

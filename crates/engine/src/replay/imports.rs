@@ -3,12 +3,12 @@
 //! Replay only queues the chunks. It stages some itself if it reaches the commit frame first or if
 //! too many are queued, so it needs no other thread.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use waybill_store::{RowWrite, StagedView, Staging, Store};
+use waybill_store::{RowWrite, StagedView, Staging, Store, TableId};
 use waybill_wal::Lsn;
 
 use crate::catalog::Catalog;
@@ -19,6 +19,8 @@ use crate::format::record::Record;
 
 /// The limit on the queued chunks of all imports. It bounds the work that is left at a commit frame.
 pub const MAX_STAGING_BACKLOG_BYTES: usize = 4 << 20;
+/// The number of committed imports whose tables are remembered.
+const MAX_REMEMBERED_IMPORT_COUNT: usize = 128;
 
 /// The record bytes of an import's frame.
 pub(super) struct Chunk {
@@ -34,16 +36,20 @@ pub(super) struct Chunk {
 struct ImportWriter {
     staging: Staging,
     reader: RecordReader,
+    tables: BTreeSet<TableId>,
 }
 
 impl ImportWriter {
     /// Stages the rows that end in `chunk`. Returns whether a flush is due.
     fn stage_chunk(&mut self, chunk: &Chunk, store: &Store<Catalog>) -> Result<bool, FormatError> {
         let mut records = self.reader.read_chunk(&chunk.records);
-        let mut rows = Vec::new();
+        let (mut rows, mut last_table) = (Vec::new(), None);
         while let Some(record) = records.read_record()? {
             let (table, key, value) = match record {
                 Record::Row { table, key, value } if chunk.catalog.get_table(table).is_some() => {
+                    if last_table.replace(table) != Some(table) {
+                        self.tables.insert(table);
+                    }
                     (table, key, value)
                 }
                 Record::IndexEntry { index, key, value } if chunk.catalog.has_index(index) => {
@@ -88,6 +94,8 @@ struct State {
     imports: BTreeMap<Lsn, Import>,
     /// The length of the chunks that are queued or being staged.
     backlog_bytes: usize,
+    /// The ids of the last committed imports, each with the tables of its rows.
+    committed_imports: VecDeque<(Lsn, Arc<[TableId]>)>,
     /// Ends all staging, because an import is incomplete after it.
     failure: Option<FormatError>,
 }
@@ -128,6 +136,15 @@ impl ImportStager {
         Some((import.summary, import.view.clone()))
     }
 
+    /// Returns the tables that import `id` has written, if it is among the last that were replayed.
+    pub fn find_committed_tables(&self, id: Lsn) -> Option<Arc<[TableId]>> {
+        let state = self.state.lock();
+        let mut imports = state.committed_imports.iter();
+        imports
+            .rfind(|import| import.0 == id)
+            .map(|import| import.1.clone())
+    }
+
     pub fn get_import_count(&self) -> usize {
         self.state.lock().imports.len()
     }
@@ -158,6 +175,7 @@ impl ImportStager {
             writer: Some(ImportWriter {
                 staging,
                 reader: RecordReader::default(),
+                tables: BTreeSet::new(),
             }),
             chunks: VecDeque::new(),
             summary,
@@ -187,6 +205,10 @@ impl ImportStager {
             let is_idle = import.writer.is_some();
             if let Some(writer) = import.writer.take_if(|_| import.chunks.is_empty()) {
                 state.imports.remove(&id);
+                if state.committed_imports.len() == MAX_REMEMBERED_IMPORT_COUNT {
+                    state.committed_imports.pop_front();
+                }
+                (state.committed_imports).push_back((id, writer.tables.into_iter().collect()));
                 return writer.reader.check_end().map(|()| writer.staging);
             }
             self.stage_chunk_or_wait(&mut state, is_idle.then_some(id))?;

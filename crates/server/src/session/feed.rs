@@ -1,12 +1,12 @@
 //! `FEED.READ`: encodes pages of the change feed on blocking threads.
 
+use std::collections::HashSet;
 use std::io;
+use std::sync::Arc;
 
 use tokio::time::{Instant, timeout_at};
 use waybill_engine::{Change, FeedSink, Table, decode_patch};
-use waybill_protocol::{
-    Error, FeedCursor, FeedRequest, ProtocolVersion, ReplyWriter, UnsizedArray,
-};
+use waybill_protocol::{FeedCursor, FeedRequest, ProtocolVersion, ReplyWriter, UnsizedArray};
 
 use super::{Failure, Session};
 use crate::budget::SMALL_BUFFER_BYTES;
@@ -19,7 +19,7 @@ const MAX_PAGE_BYTES: usize = 1 << 20;
 impl Session<'_> {
     pub(super) async fn read_feed(&mut self, request: FeedRequest) -> Result<(), Failure> {
         let deadline = Instant::now() + request.wait_timeout;
-        let mut cursor = request.cursor;
+        let (mut cursor, request) = (request.cursor, Arc::new(request));
         loop {
             let database = self.get_database().await?;
             let start = cursor.unwrap_or_else(|| FeedCursor::After(database.get_applied_lsn()));
@@ -44,7 +44,7 @@ impl Session<'_> {
                 MAX_PAGE_BYTES
             };
             let version = self.transport.replies.version;
-            let mut page = Page::new(version, request.change_limit, max_length);
+            let mut page = Page::new(version, request.clone(), start, max_length);
             let source = database.clone();
             let task = spawn_blocking(move || {
                 let result = source.read_feed(start, &mut page);
@@ -52,13 +52,6 @@ impl Session<'_> {
             });
             let result = self.wait_on_database(&database, task).await?;
             let (page, end, _permit) = result.map_err(io::Error::from)??;
-            if let Some(table) = page
-                .partial_table
-                .as_ref()
-                .filter(|_| !request.accepts_partial_changes)
-            {
-                return Err(reject_partial_change(table).into());
-            }
             let mut reservation = self.transport.replies.create_reservation();
             reservation.reserve_reply(page.output.len())?;
             if page.transaction_count > 0 || Instant::now() >= deadline {
@@ -74,13 +67,6 @@ impl Session<'_> {
     }
 }
 
-fn reject_partial_change(table: &str) -> Error {
-    Error::invalid(format_args!(
-        "table {table} has a partial change: pass PARTIAL to FEED.READ and apply merge and \
-         put_if_absent changes, or run TABLE.SETLOG {table} ROWS and start from a new snapshot"
-    ))
-}
-
 /// The encoded transactions of one reply.
 struct Page {
     output: Vec<u8>,
@@ -90,25 +76,74 @@ struct Page {
     max_length: usize,
     /// The changes of the current transaction, and their number.
     changes: Option<(UnsizedArray, usize)>,
-    /// The table of the first change that is not a whole row.
-    partial_table: Option<String>,
+    request: Arc<FeedRequest>,
+    /// Where the current transaction begins in `output`.
+    transaction_offset: usize,
+    /// Whether the current transaction has begun on an earlier page.
+    is_resumed: bool,
+    /// The tables whose current column types this page has.
+    described_tables: HashSet<String>,
 }
 
 impl Page {
-    fn new(version: ProtocolVersion, change_limit: u32, max_length: usize) -> Self {
+    fn new(
+        version: ProtocolVersion,
+        request: Arc<FeedRequest>,
+        start: FeedCursor,
+        max_length: usize,
+    ) -> Self {
         Self {
             output: Vec::new(),
             version,
             transaction_count: 0,
-            remaining_change_count: change_limit,
+            remaining_change_count: request.change_limit,
             max_length,
             changes: None,
-            partial_table: None,
+            request,
+            transaction_offset: 0,
+            is_resumed: matches!(start, FeedCursor::Inside { .. }),
+            described_tables: HashSet::new(),
         }
     }
 
     fn get_writer(&mut self) -> ReplyWriter<'_> {
         ReplyWriter::new(&mut self.output, self.version)
+    }
+
+    fn is_selected(&self, change: &Change<'_>) -> bool {
+        let filter = &self.request.filter;
+        match *change {
+            Change::Put { table, key, .. }
+            | Change::Merge { table, key, .. }
+            | Change::PutIfAbsent { table, key, .. }
+            | Change::Delete { table, key } => filter.selects_key(&table.name, key),
+            Change::DeleteRange {
+                table,
+                from,
+                before,
+            } => filter.selects_range(&table.name, from, before),
+            _ => filter.selects_table(change.get_table_name()),
+        }
+    }
+
+    /// Writes the column types that a row in `change` needs, unless the page has them.
+    fn write_types(&mut self, change: &Change<'_>) {
+        match *change {
+            Change::Put { table, .. }
+            | Change::Merge { table, .. }
+            | Change::PutIfAbsent { table, .. } => {
+                if !self.described_tables.contains(&table.name) {
+                    self.described_tables.insert(table.name.clone());
+                    self.remaining_change_count = self.remaining_change_count.saturating_add(1);
+                    let mut writer = self.begin_change("types", &table.name, 1);
+                    write_column_types(&mut writer, table.iter_columns().map(|(_, column)| column));
+                }
+            }
+            Change::Delete { .. } | Change::DeleteRange { .. } => {}
+            _ => {
+                self.described_tables.remove(change.get_table_name());
+            }
+        }
     }
 
     /// Starts a change whose last field is a map of columns.
@@ -139,7 +174,7 @@ impl Page {
 
 impl FeedSink for Page {
     fn begin_transaction(&mut self, lsn: u64, unix_time_us: u64, id: Option<&[u8]>) {
-        self.transaction_count += 1;
+        self.transaction_offset = self.output.len();
         let mut writer = self.get_writer();
         writer.begin_array(5);
         writer.write_integer(lsn);
@@ -152,8 +187,11 @@ impl FeedSink for Page {
     }
 
     fn add_change(&mut self, change: Change<'_>) {
-        if let Change::Merge { table, .. } | Change::PutIfAbsent { table, .. } = change {
-            self.partial_table.get_or_insert_with(|| table.name.clone());
+        if !self.is_selected(&change) {
+            return;
+        }
+        if self.request.includes_types {
+            self.write_types(&change);
         }
         match change {
             Change::Put {
@@ -244,6 +282,12 @@ impl FeedSink for Page {
 
     fn end_transaction(&mut self, is_complete: bool) {
         let (changes, change_count) = self.changes.take().expect("a transaction has begun");
+        // The client may hold earlier parts of a resumed transaction until its end.
+        let ends_earlier_parts = std::mem::take(&mut self.is_resumed) && is_complete;
+        if change_count == 0 && !self.request.filter.is_empty() && !ends_earlier_parts {
+            return self.output.truncate(self.transaction_offset);
+        }
+        self.transaction_count += 1;
         let mut writer = self.get_writer();
         writer.end_unsized_array(changes, change_count);
         writer.write_integer(is_complete.into());
@@ -251,5 +295,9 @@ impl FeedSink for Page {
 
     fn is_full(&self) -> bool {
         self.remaining_change_count == 0 || self.output.len() >= self.max_length
+    }
+
+    fn selects_table(&self, table: &Table) -> bool {
+        self.request.filter.selects_table(&table.name)
     }
 }

@@ -10,14 +10,13 @@ use waybill_client::{ColumnType, RowPage, RowRef};
 use crate::ambiguity::{is_header, may_enclose_rows};
 use crate::job::Job;
 use crate::notation::{
-    escape_cell, format_bytes, format_key, format_text, is_same_name, needs_quotes, parse_key,
-    quote_excerpt, write_json_string, write_quoted,
+    escape_cell, format_bytes, format_text, is_same_name, needs_quotes, parse_key, quote_excerpt,
+    write_json_string, write_quoted,
 };
 use crate::typed_cells::parse_typed_cell;
+use crate::values::FieldValue as Value;
 use crate::{Format, VERSION_FIELD};
 
-/// A JSON parser that uses doubles, as JavaScript's does, rounds integers above this magnitude.
-const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
 const BYTE_ORDER_MARK: &str = "\u{feff}";
 
 /// The options that say how CSV and TSV are written.
@@ -30,27 +29,6 @@ pub struct CsvOptions {
     /// Start CSV or TSV with a byte order mark, without which Excel misreads UTF-8.
     #[arg(long)]
     byte_order_mark: bool,
-}
-
-enum Value<'a> {
-    Null,
-    Digits(Cow<'a, [u8]>),
-    /// A `BOOL`.
-    Keyword(&'a [u8]),
-    /// A `DECIMAL` or a `TIMESTAMP`. It needs no escapes, and is a string in JSON.
-    Formatted(&'a [u8]),
-    Text(Cow<'a, str>),
-}
-
-impl Value<'_> {
-    fn as_bytes(&self) -> &[u8] {
-        match self {
-            Self::Null => &[],
-            Self::Digits(digits) => digits,
-            Self::Keyword(text) | Self::Formatted(text) => text,
-            Self::Text(text) => text.as_bytes(),
-        }
-    }
 }
 
 pub struct RowFormatter {
@@ -174,15 +152,7 @@ impl RowFormatter {
     fn write_members(&self, output: &mut Vec<u8>, values: &[Value]) {
         for (prefix, value) in self.json_prefixes.iter().zip(values) {
             output.extend_from_slice(prefix);
-            match value {
-                Value::Null => output.extend_from_slice(b"null"),
-                Value::Digits(digits) if is_safe_integer(digits) => {
-                    output.extend_from_slice(digits)
-                }
-                Value::Digits(_) | Value::Formatted(_) => write_quoted(output, value.as_bytes()),
-                Value::Keyword(keyword) => output.extend_from_slice(keyword),
-                Value::Text(text) => write_json_string(output, text),
-            }
+            value.write_json(output);
         }
     }
 
@@ -194,16 +164,7 @@ impl RowFormatter {
         for ((column, column_type), key_part_index) in columns {
             let entry = stored.next_if(|(name, _)| *name == column.as_bytes());
             let bytes = entry.map(|&(_, bytes)| bytes);
-            let value = match (bytes, column_type) {
-                (None, _) => Value::Null,
-                (Some(bytes), ColumnType::Int) => Value::Digits(bytes.into()),
-                (Some(bytes), ColumnType::Bool) => Value::Keyword(bytes),
-                (Some(bytes), ColumnType::Timestamp | ColumnType::Decimal { .. }) => {
-                    Value::Formatted(bytes)
-                }
-                (Some(bytes), ColumnType::Text) => Value::Text(str::from_utf8(bytes)?.into()),
-                (Some(bytes), ColumnType::Bytes) => Value::Text(format_bytes(bytes).into()),
-            };
+            let value = Value::from_column(*column_type, bytes)?;
             match key_part_index {
                 None => values.push(value),
                 Some(index) => ensure!(
@@ -234,27 +195,17 @@ impl RowFormatter {
 
     fn split_key<'a>(&self, mut key: &'a [u8], values: &mut Vec<Value<'a>>) -> Result<()> {
         let separator = &self.job.key_separator;
-        let (last_name, other_names) = (self.job.key_names.split_last()).expect("a key has a name");
-        for name in other_names {
+        for _ in 1..self.job.key_names.len() {
             let length = memmem::find(key, separator.as_bytes()).with_context(|| {
                 let part_count = self.job.key_names.len();
                 format!("the key does not have {part_count} parts separated by {separator:?}")
             })?;
-            values.push(Value::Text(format_key(&key[..length], name)));
+            values.push(Value::from_key(&key[..length]));
             key = &key[length + separator.len()..];
         }
-        values.push(Value::Text(format_key(key, last_name)));
+        values.push(Value::from_key(key));
         Ok(())
     }
-}
-
-fn parse_digits(digits: &[u8]) -> Option<i64> {
-    str::from_utf8(digits).ok()?.parse().ok()
-}
-
-fn is_safe_integer(digits: &[u8]) -> bool {
-    digits.len() <= MAX_SAFE_INTEGER.ilog10() as usize
-        || parse_digits(digits).is_some_and(|integer| integer.unsigned_abs() <= MAX_SAFE_INTEGER)
 }
 
 /// Returns whether an import of the field `key_part` would give a column the value `bytes`.

@@ -87,6 +87,7 @@ impl Replica {
                     .get_rows(&table)
                     .retain(|_, row| row.version >= before_lsn),
                 Change::AddColumn { table, .. } => assert!(self.tables.contains_key(&table)),
+                Change::Types { .. } => panic!("the feed was opened without types"),
                 Change::DropTable { table } => assert!(self.tables.remove(&table).is_some()),
             }
         }
@@ -327,7 +328,7 @@ fn tail_prints_json_lines_and_follows_new_commits() {
     assert_eq!(lines[0]["columns"], json!({"n": "INT", "s": "TEXT"}));
     let expected = json!({
         "lsn": lsn, "time": lines[1]["time"], "id": "scan-1", "table": "t", "change": "put",
-        "key": "a", "version": lsn, "columns": {"n": "7", "s": "\\x5c78"},
+        "key": "a", "version": lsn, "columns": {"n": 7, "s": "\\x"},
         "cursor": lsn.to_string(), "is_complete": true,
     });
     assert_eq!(lines[1], expected);
@@ -379,6 +380,18 @@ fn tail_resumes_after_the_cursor_of_any_line() {
         assert!(output.parse_json_lines() == lines[index + 1..], "{cursor}");
     }
 
+    let cursor = lines[0]["cursor"].as_str().unwrap();
+    let output = run_tail(&format!("--table t,other --after {cursor}"), &primary).expect_status(1);
+    assert_contains(&output.stderr, "other values of --table");
+    // A cursor that was printed without `--table` counts the changes of all tables.
+    let output = run_tail(
+        &format!("--table t --after {}:2", lines[0]["lsn"]),
+        &primary,
+    );
+    let keys =
+        |lines: &[serde_json::Value]| Vec::from_iter(lines.iter().map(|line| line["key"].clone()));
+    assert!(keys(&output.parse_json_lines()) == keys(&lines[1..]));
+
     let output = run_tail(&format!("--after {}", last_lsn + 1000), &primary).expect_status(1);
     assert_contains(&output.stderr, "beyond the newest commit");
     let output = run_tail("--after 0 --table misspelled", &primary).expect_status(1);
@@ -404,17 +417,18 @@ fn tail_finishes_its_transaction_after_a_signal() {
 }
 
 #[test]
-fn partial_change_needs_consent_unless_the_table_logs_rows() {
+fn update_of_a_long_row_is_a_merge_unless_the_table_logs_rows() {
     let primary = Node::create_primary("");
     let mut connection = primary.connect();
     let text = "x".repeat(20_000);
     connection.execute_for_number("TABLE.CREATE u n INT m INT s TEXT");
     let lsn = connection.execute_for_number(&format!("COMMIT - PUT u a 2 m 1 s {text}"));
     connection.execute_for_number("COMMIT - UPDATE u a 1 n 7 NULL 1 m");
-    let error = connection.execute(&format!("FEED.READ {lsn}"));
-    assert_contains(&error, "pass PARTIAL");
-    assert_contains(&error, "TABLE.SETLOG u ROWS");
-    let (_, page) = read_page(&mut connection, &format!("{lsn} PARTIAL"));
+    let (_, page) = read_page(&mut connection, &lsn.to_string());
+    assert_eq!(
+        read_page(&mut connection, &format!("{lsn} PARTIAL")).1,
+        page
+    );
     assert!(page.contains("merge") && !page.contains(&text), "{page}");
 
     let lsn = connection.execute_for_number("TABLE.SETLOG u ROWS");
@@ -659,4 +673,143 @@ fn tail_starts_although_the_newest_frame_is_no_commit() {
     for command in ["tail --once", &format!("tail --once --after {cursor}")] {
         run_on_nodes(command, &primary.address).expect_status(0);
     }
+}
+
+#[tokio::test]
+async fn tail_and_export_encode_keys_and_values_alike() {
+    let primary = Node::create_primary("");
+    let mut connection = primary.connect();
+    let start_lsn = connection.execute_for_number("TABLE.CREATE u b BYTES s TEXT n INT ok BOOL");
+    let keys: [&[u8]; _] = [b"", b"AB 12 ", b"SUM", b"\\x00", b"a\nb", b"key", b"\xff"];
+    let mut transaction = waybill_client::Transaction::new();
+    for (index, key) in keys.into_iter().enumerate() {
+        let number = (1_i64 << (index * 10)).into();
+        let columns = [
+            ("b", "abc".into()),
+            ("s", "\\x1".into()),
+            ("n", number),
+            ("ok", "true".into()),
+        ];
+        transaction.put("u", key, &columns);
+    }
+    let client = Client::connect([&primary.address]).await.unwrap();
+    client.commit(&transaction).await.unwrap();
+    let expected = run_on_nodes("export u --format jsonl", &primary.address).parse_json_lines();
+    assert_eq!(expected.len(), keys.len());
+    // Only the log still knows the types of those rows.
+    connection.execute_for_number("TABLE.DROPCOLUMN - u b");
+    connection.execute_for_number("TABLE.ADDCOLUMN u b TEXT");
+    connection.execute_for_number("COMMIT - PUT u last 1 b abc");
+    connection.execute_for_number("TABLE.DROP - u");
+
+    let output = run_on_nodes(
+        &format!("tail --once --after {start_lsn}"),
+        &primary.address,
+    );
+
+    let mut lines = output.expect_status(0).parse_json_lines();
+    lines.pop();
+    assert_eq!(lines.pop().unwrap()["columns"], json!({"b": "abc"}));
+    let rows = lines
+        .iter()
+        .filter(|line| line["change"] == "put")
+        .map(|line| {
+            let mut row = line["columns"].clone();
+            row["key"] = line["key"].clone();
+            row
+        });
+    assert_eq!(Vec::from_iter(rows), expected);
+}
+
+/// Returns the changes that `options` select after `lsn`.
+fn read_selection(connection: &mut Connection, lsn: u64, options: &str) -> String {
+    let end_cursor = read_page(connection, "NOW").0;
+    let (mut cursor, mut pages) = (lsn.to_string(), Vec::new());
+    while cursor != end_cursor {
+        let page;
+        (cursor, page) = read_page(connection, &format!("{cursor} {options}"));
+        pages.push(page);
+    }
+    pages.concat()
+}
+
+#[test]
+fn filter_selects_tables_prefixes_and_the_range_deletes_that_overlap_them() {
+    let primary = Node::create_primary("");
+    let mut connection = primary.connect();
+    let lsn = connection.execute_for_number("TABLE.CREATE u n INT");
+    let commits = [
+        ("PUT t m/1 0", true),
+        ("PUT t m0 0 PUT t m 0", false),
+        ("PUT t a 0 DELETE t x/1", true),
+        ("PUT u m/1 0", false),
+        ("DELETERANGE t a m/", false),
+        ("DELETERANGE t a m/0", true),
+        ("DELETERANGE t m/5 n", true),
+        ("DELETERANGE t m0 n", false),
+    ];
+    for (index, (operations, _)) in commits.iter().enumerate() {
+        connection.execute_for_number(&format!("COMMIT id-{index} {operations}"));
+    }
+    connection.execute_for_number("TABLE.DROP id-drop t");
+    let changes = read_selection(&mut connection, lsn, "TABLE t PREFIX m/ TABLE t PREFIX x/");
+    for (index, (operations, is_selected)) in commits.into_iter().enumerate() {
+        assert_eq!(
+            changes.contains(&format!("id-{index}")),
+            is_selected,
+            "{operations}"
+        );
+    }
+    assert_contains(&changes, "drop_table");
+    assert_eq!(changes.matches("put").count(), 1, "{changes}");
+    let error = connection.execute(&format!("FEED.READ 0{}", " TABLE t".repeat(257)));
+    assert_contains(&error, "at most 256 TABLE options");
+}
+
+#[test]
+fn filter_needs_no_frame_of_an_import_into_other_tables() {
+    let primary = Node::create_primary("--log-retention 0");
+    let mut connection = primary.connect();
+    connection.execute_for_number("TABLE.CREATE u n INT");
+    let import_id = connection.execute_for_number("IMPORT.BEGIN");
+    for part_index in 0..10 {
+        connection.add_import_part(import_id, part_index, 1000);
+    }
+    let lsn = connection.execute_for_number(&format!("COMMIT - IMPORT {import_id} 10 PUT u a 0"));
+    wait_until("the import's first frame is truncated", || {
+        connection.execute_for_number("DB.CHECKPOINT");
+        connection.get_info_number("first_retained_lsn") > import_id
+    });
+    let error = connection.execute(&format!("FEED.READ {} TABLE t", lsn - 1));
+    assert_contains(&error, "TRUNCATED");
+    let changes = read_selection(&mut connection, lsn - 1, "TABLE u");
+    assert_eq!(changes.matches("put").count(), 1, "{changes}");
+}
+
+#[tokio::test]
+async fn filter_completes_a_transaction_whose_last_part_has_no_selected_change() {
+    let primary = Node::create_primary("");
+    let mut connection = primary.connect();
+    let lsn = connection.execute_for_number("TABLE.CREATE u n INT");
+    let import_id = connection.execute_for_number("IMPORT.BEGIN");
+    connection.execute(&format!("IMPORT.PART {import_id} 0 PUT u a 0"));
+    connection.add_import_part(import_id, 1, 1000);
+    let commit_lsn = connection.execute_for_number(&format!("COMMIT - IMPORT {import_id} 2"));
+    let (cursor, page) = read_page(&mut connection, &format!("{lsn} TABLE u LIMIT 1"));
+    assert_contains(&page, "put");
+
+    let client = Client::connect([&primary.address]).await.unwrap();
+    let page = client
+        .open_feed(cursor)
+        .with_table("u")
+        .read_page(Duration::ZERO)
+        .await;
+
+    let [part] = &page.unwrap()[..] else {
+        panic!("expected one part")
+    };
+    assert_eq!(
+        (part.lsn, part.is_complete, part.changes.len()),
+        (commit_lsn, true, 0)
+    );
 }

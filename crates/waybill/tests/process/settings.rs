@@ -205,9 +205,10 @@ fn follow_takes_one_address_of_another_node() {
     );
     for (upstream, expected) in [
         (format!("127.0.0.1:1,{address}"), "not a list"),
-        (address.clone(), "this node's own address"),
+        ("own.test:7400".to_owned(), "this node's own address"),
     ] {
-        let arguments = format!("serve --data-dir data --listen {address} --follow {upstream}");
+        let arguments =
+            format!("serve --listen {address} --advertise own.test:7400 --follow {upstream}");
         let output = crate::harness::run_in_directory(&arguments, directory.path());
         assert_contains(&output.expect_status(2).stderr, expected);
     }

@@ -1,25 +1,46 @@
 //! Positions in the output of `waybill tail`.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
+use xxhash_rust::xxh3::xxh3_64;
+
 const ALL_CHANGES: u64 = u64::MAX;
 
-/// The position after a transaction, written `LSN`, or after its first changes, written `LSN:COUNT`.
-/// Every node decodes the same changes in the same order, so it is valid on all.
+/// Identifies the tables whose changes a cursor counts. `None` stands for all.
+pub type SelectionId = Option<u32>;
+
+pub fn get_selection_id(tables: &[String]) -> SelectionId {
+    let names = Vec::from_iter(BTreeSet::from_iter(tables.iter().map(String::as_str)));
+    (!names.is_empty()).then(|| xxh3_64(names.join(" ").as_bytes()) as u32)
+}
+
+/// The position after a transaction, written `LSN`, or after its first changes, written `LSN:COUNT`
+/// or `LSN:COUNT:SELECTION`. Every node decodes the same changes in the same order, so it is valid on all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Cursor {
     pub lsn: u64,
     change_count: u64,
+    selection_id: SelectionId,
 }
 
 impl Cursor {
     pub fn after_transaction(lsn: u64) -> Self {
-        Self::inside_transaction(lsn, ALL_CHANGES)
+        Self::inside_transaction(lsn, ALL_CHANGES, None)
     }
 
-    pub fn inside_transaction(lsn: u64, change_count: u64) -> Self {
-        Self { lsn, change_count }
+    pub fn inside_transaction(lsn: u64, change_count: u64, selection_id: SelectionId) -> Self {
+        Self {
+            lsn,
+            change_count,
+            selection_id,
+        }
+    }
+
+    /// Returns the changes that it counts, unless it is between two transactions.
+    pub fn get_selection_id(self) -> Option<SelectionId> {
+        (self.change_count != ALL_CHANGES).then_some(self.selection_id)
     }
 
     /// Returns the LSN after which the feed holds every change that follows this position.
@@ -32,19 +53,28 @@ impl FromStr for Cursor {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let parse = |digits: &str| digits.parse().or(Err("expected an LSN or a line's cursor"));
-        Ok(match text.split_once(':') {
-            Some((lsn, count)) => Self::inside_transaction(parse(lsn)?, parse(count)?),
-            None => Self::after_transaction(parse(text)?),
-        })
+        let parse = || {
+            let mut numbers = text.splitn(3, ':').map(|digits| digits.parse::<u64>().ok());
+            let (lsn, count) = (
+                numbers.next()??,
+                numbers.next().unwrap_or(Some(ALL_CHANGES))?,
+            );
+            let selection_id = match numbers.next() {
+                Some(number) => Some(number?.try_into().ok()?),
+                None => None,
+            };
+            Some(Self::inside_transaction(lsn, count, selection_id))
+        };
+        parse().ok_or("expected an LSN or a line's cursor")
     }
 }
 
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        match self.change_count {
-            ALL_CHANGES => write!(formatter, "{}", self.lsn),
-            change_count => write!(formatter, "{}:{change_count}", self.lsn),
+        match (self.change_count, self.selection_id) {
+            (ALL_CHANGES, _) => write!(formatter, "{}", self.lsn),
+            (count, None) => write!(formatter, "{}:{count}", self.lsn),
+            (count, Some(id)) => write!(formatter, "{}:{count}:{id}", self.lsn),
         }
     }
 }

@@ -1,11 +1,15 @@
 //! The lines that `waybill tail` prints.
 
+use std::collections::HashMap;
 use std::io::{self, Write};
 
-use waybill_client::{Change, FeedTransaction, Row};
-use waybill_transfer::{write_json_string, write_json_text};
+use anyhow::{Context, Result};
+use waybill_client::{Change, ColumnType, FeedTransaction, Row};
+use waybill_transfer::{FieldValue, write_json_string, write_json_text};
 
-use super::cursor::Cursor;
+use super::cursor::{Cursor, SelectionId};
+
+type ColumnTypes = [(String, ColumnType)];
 
 /// Prints the selected changes. Each line waits for the next one or for the end of its
 /// transaction, because only that shows whether it is the transaction's last.
@@ -15,7 +19,11 @@ pub struct LineWriter<'a, W> {
     tables: &'a [String],
     /// The changes up to this position are not printed.
     start: Cursor,
-    /// The changes of the current transaction so far, whether selected or not.
+    /// The changes that the feed delivers.
+    selection_id: SelectionId,
+    /// By table, as the feed has last described them.
+    column_types: HashMap<String, Box<ColumnTypes>>,
+    /// The changes of the current transaction that the feed has delivered, whether printed or not.
     change_count: u64,
     /// The members with which every line of the current transaction starts.
     line_prefix: Vec<u8>,
@@ -31,11 +39,13 @@ pub struct LineWriter<'a, W> {
 }
 
 impl<'a, W: Write> LineWriter<'a, W> {
-    pub fn new(output: W, tables: &'a [String], start: Cursor) -> Self {
+    pub fn new(output: W, tables: &'a [String], start: Cursor, selection_id: SelectionId) -> Self {
         Self {
             output,
             tables,
             start,
+            selection_id,
+            column_types: HashMap::new(),
             change_count: 0,
             line_prefix: Vec::new(),
             pending_line: Vec::new(),
@@ -54,6 +64,11 @@ impl<'a, W: Write> LineWriter<'a, W> {
         self.end_cursor
     }
 
+    /// Records that the feed has delivered all selected changes through `lsn`.
+    pub fn advance_end_cursor(&mut self, lsn: u64) {
+        self.end_cursor = self.end_cursor.max(Cursor::after_transaction(lsn));
+    }
+
     /// Writes a line without a change, if unselected transactions follow the last line.
     pub fn write_cursor_line(&mut self) -> io::Result<()> {
         if self.end_cursor > self.printed_cursor {
@@ -69,12 +84,17 @@ impl<'a, W: Write> LineWriter<'a, W> {
     }
 
     /// Writes a transaction, or the next part of one.
-    pub fn write_transaction(&mut self, transaction: &FeedTransaction) -> io::Result<()> {
+    pub fn write_transaction(&mut self, transaction: &FeedTransaction) -> Result<()> {
         let lsn = transaction.lsn;
         self.line_prefix.clear();
         for change in &transaction.changes {
+            if let Change::Types { table } = change {
+                self.column_types
+                    .insert(table.name.clone(), table.columns[..].into());
+                continue;
+            }
             self.change_count += 1;
-            let cursor = Cursor::inside_transaction(lsn, self.change_count);
+            let cursor = Cursor::inside_transaction(lsn, self.change_count, self.selection_id);
             let table = change.get_table();
             let is_selected =
                 self.tables.is_empty() || self.tables.iter().any(|name| name == table);
@@ -93,12 +113,13 @@ impl<'a, W: Write> LineWriter<'a, W> {
                 );
             }
             self.pending_line.extend_from_slice(&self.line_prefix);
-            Members(&mut self.pending_line).add_change(change);
+            let column_types = self.column_types.get(table).map_or(&[][..], |types| types);
+            Members(&mut self.pending_line).add_change(change, column_types)?;
         }
         self.is_between_transactions = transaction.is_complete;
         if transaction.is_complete {
             self.change_count = 0;
-            self.end_cursor = self.end_cursor.max(Cursor::after_transaction(lsn));
+            self.advance_end_cursor(lsn);
             if self.pending_cursor.take().is_some() {
                 self.write_pending_line(Cursor::after_transaction(lsn), true)?;
             }
@@ -124,13 +145,13 @@ impl<'a, W: Write> LineWriter<'a, W> {
 struct Members<'a>(&'a mut Vec<u8>);
 
 impl Members<'_> {
-    fn add_change(&mut self, change: &Change) -> &mut Self {
+    fn add_change(&mut self, change: &Change, column_types: &ColumnTypes) -> Result<()> {
         write_json_string(self.begin_member("table"), change.get_table());
         match change {
-            Change::Put { row, .. } => self.add_text("change", "put").add_row(row),
-            Change::PutIfAbsent { row, .. } => {
-                self.add_text("change", "put_if_absent").add_row(row)
-            }
+            Change::Put { row, .. } => self.add_text("change", "put").add_row(row, column_types)?,
+            Change::PutIfAbsent { row, .. } => self
+                .add_text("change", "put_if_absent")
+                .add_row(row, column_types)?,
             Change::Merge {
                 key,
                 version,
@@ -138,22 +159,28 @@ impl Members<'_> {
                 ..
             } => self
                 .add_text("change", "merge")
-                .add_text("key", key)
+                .add_key("key", key)
                 .add_integer("version", Some(*version))
-                .add_columns(columns.iter().map(|(name, value)| (name, value.as_deref()))),
-            Change::Delete { key, .. } => self.add_text("change", "delete").add_text("key", key),
+                .add_values(
+                    columns
+                        .iter()
+                        .map(|(name, value)| (&name[..], value.as_deref())),
+                    column_types,
+                )?,
+            Change::Delete { key, .. } => self.add_text("change", "delete").add_key("key", key),
             Change::DeleteRange { from, before, .. } => self
                 .add_text("change", "delete_range")
-                .add_text("from", from)
-                .add_text("before", before),
+                .add_key("from", from)
+                .add_key("before", before),
             Change::CreateTable {
                 table,
                 key_prefix_length,
             } => {
-                let columns = (table.columns.iter())
-                    .map(|(name, column_type)| (name, Some(column_type.as_str().as_bytes())));
+                let columns = (table.columns.iter()).map(|(name, column_type)| {
+                    Ok((&**name, FieldValue::Text(column_type.as_str().into())))
+                });
                 self.add_text("change", "create_table")
-                    .add_columns(columns)
+                    .add_columns(columns)?
                     .add_integer("key_prefix_length", *key_prefix_length)
             }
             Change::AddColumn {
@@ -177,30 +204,56 @@ impl Members<'_> {
                 .add_text("change", "expire")
                 .add_integer("before_lsn", Some(*before_lsn)),
             Change::DropTable { .. } => self.add_text("change", "drop_table"),
-        }
+            Change::Types { .. } => unreachable!("write_transaction prints no line for it"),
+        };
+        Ok(())
     }
 
-    fn add_row(&mut self, row: &Row) -> &mut Self {
-        self.add_text("key", &row.key)
+    fn add_row(&mut self, row: &Row, column_types: &ColumnTypes) -> Result<&mut Self> {
+        let values = (row.columns.iter()).map(|(name, value)| (&name[..], Some(&value[..])));
+        self.add_key("key", &row.key)
             .add_integer("version", Some(row.version))
-            .add_columns((row.columns.iter()).map(|(name, value)| (name, Some(&value[..]))))
+            .add_values(values, column_types)
+    }
+
+    /// `values` are in the order of `column_types`.
+    fn add_values<'a>(
+        &mut self,
+        values: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+        column_types: &'a ColumnTypes,
+    ) -> Result<&mut Self> {
+        let mut column_types = column_types.iter();
+        self.add_columns(values.map(|(name, bytes)| {
+            let column = column_types.find(|column| column.0.as_bytes() == name);
+            let (name, column_type) = column.with_context(|| {
+                format!("the feed has no type for column {}", name.escape_ascii())
+            })?;
+            Ok((&**name, FieldValue::from_column(*column_type, bytes)?))
+        }))
     }
 
     fn add_columns<'a>(
         &mut self,
-        columns: impl Iterator<Item = (impl AsRef<[u8]>, Option<&'a [u8]>)>,
-    ) -> &mut Self {
+        columns: impl Iterator<Item = Result<(&'a str, FieldValue<'a>)>>,
+    ) -> Result<&mut Self> {
         let output = self.begin_member("columns");
         output.push(b'{');
-        for (index, (name, value)) in columns.enumerate() {
+        for (index, column) in columns.enumerate() {
+            let (name, value) = column?;
             if index > 0 {
                 output.push(b',');
             }
-            write_json_text(output, name.as_ref());
+            write_json_string(output, name);
             output.push(b':');
-            write_optional_text(output, value);
+            value.write_json(output);
         }
         output.push(b'}');
+        Ok(self)
+    }
+
+    #[inline]
+    fn add_key(&mut self, name: &str, key: &[u8]) -> &mut Self {
+        FieldValue::from_key(key).write_json(self.begin_member(name));
         self
     }
 

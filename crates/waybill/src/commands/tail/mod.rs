@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use waybill_client::{ChangeFeed, ErrorCode, FeedPage, Query, Snapshot};
 use waybill_transfer::ignore_memory_refusal;
 
-use self::cursor::Cursor;
+use self::cursor::{Cursor, get_selection_id};
 use self::lines::LineWriter;
 use crate::freshness::ReaderOptions;
 use crate::runtime::{StopSignals, run_to_completion};
@@ -82,8 +82,24 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
          another database"
     );
 
+    // A cursor that counts the changes of all tables needs a feed that has them all.
+    let own_id = get_selection_id(&options.tables);
+    let selection_id = start.get_selection_id().unwrap_or(own_id);
+    ensure!(
+        selection_id.is_none() || selection_id == own_id,
+        "--after {start} is inside a transaction, and was printed with other values of --table; pass \
+         those, or --after {} to print that transaction from its start",
+        start.get_feed_lsn()
+    );
+    let open_feed = |lsn| {
+        let tables = options.tables.iter().filter(|_| selection_id.is_some());
+        tables.fold(client.open_feed(lsn).with_types(), |feed, table| {
+            feed.with_table(table)
+        })
+    };
+
     // The feed would start before a cursor's transaction, and miss that a promotion discarded it.
-    let mut probe = client.open_feed(start.lsn);
+    let mut probe = open_feed(start.lsn);
     loop {
         let result = tokio::select! {
             result = probe.read_page(Duration::ZERO) => result,
@@ -96,7 +112,7 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
     if options.after.is_none() {
         writeln!(io::stderr(), "started at cursor {start}")?;
     }
-    let feed = client.open_feed(start.get_feed_lsn());
+    let feed = open_feed(start.get_feed_lsn());
     let (page_sender, pages) = mpsc::channel(QUEUE_CAPACITY);
     let last_lsn = options.once.then_some(newest_lsn);
     let fetcher = tokio::spawn(fetch_pages(feed, last_lsn, page_sender));
@@ -105,7 +121,7 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
     std::thread::spawn(move || {
         outcome_sender.send(run_to_completion(async {
             let output = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().lock());
-            let mut writer = LineWriter::new(output, &options.tables, start);
+            let mut writer = LineWriter::new(output, &options.tables, start, selection_id);
             let outcome = print_pages(pages, &mut writer, &options, last_lsn, stop).await?;
             if options.cursor_lines {
                 writer.write_cursor_line()?;
@@ -152,7 +168,7 @@ enum Outcome {
 }
 
 async fn print_pages(
-    mut pages: mpsc::Receiver<FeedPage>,
+    mut pages: mpsc::Receiver<(FeedPage, Option<u64>)>,
     writer: &mut LineWriter<'_, impl Write>,
     options: &Options,
     last_lsn: Option<u64>,
@@ -166,16 +182,12 @@ async fn print_pages(
             _ = stop.wait_for(|&is_stopping| is_stopping), if can_stop => return Ok(Outcome::Stopped),
             page = pages.recv() => page,
         };
-        let Some(page) = page else {
+        let Some((page, end_lsn)) = page else {
             return Ok(Outcome::PagesEnded);
         };
         for transaction in page.decode_transactions() {
             let transaction = transaction?;
-            let cursor = writer.get_end_cursor();
-            ensure!(
-                cursor.get_feed_lsn() == cursor.lsn || transaction.lsn == cursor.lsn,
-                "the commit of cursor {cursor} is not in the log; a promotion may have discarded it"
-            );
+            check_resumed_commit(writer.get_end_cursor(), Some(transaction.lsn))?;
             if last_lsn.is_some_and(|last_lsn| transaction.lsn > last_lsn) {
                 return Ok(Outcome::Stopped);
             }
@@ -183,6 +195,10 @@ async fn print_pages(
             if transaction.is_complete && *stop.borrow() {
                 return Ok(Outcome::Stopped);
             }
+        }
+        if let Some(lsn) = end_lsn.filter(|&lsn| lsn >= writer.get_end_cursor().lsn) {
+            check_resumed_commit(writer.get_end_cursor(), None)?;
+            writer.advance_end_cursor(last_lsn.map_or(lsn, |last_lsn| lsn.min(last_lsn)));
         }
         if options.cursor_lines && cursor_line_time.elapsed() >= CURSOR_LINE_INTERVAL {
             writer.write_cursor_line()?;
@@ -192,20 +208,31 @@ async fn print_pages(
     }
 }
 
-/// Sends the pages of `feed` through the commit at `last_lsn`, or without end if that is `None`.
+/// Fails if `cursor` is inside another transaction than the next one of the feed, at `next_lsn`.
+fn check_resumed_commit(cursor: Cursor, next_lsn: Option<u64>) -> Result<()> {
+    ensure!(
+        cursor.get_feed_lsn() == cursor.lsn || next_lsn == Some(cursor.lsn),
+        "the commit of cursor {cursor} is not in the log; a promotion may have discarded it"
+    );
+    Ok(())
+}
+
+/// Sends the pages of `feed` through the commit at `last_lsn`, or without end if that is `None`. Each
+/// has the LSN at which it ends, unless that is inside a transaction.
 async fn fetch_pages(
     mut feed: ChangeFeed,
     last_lsn: Option<u64>,
-    page_sender: mpsc::Sender<FeedPage>,
+    page_sender: mpsc::Sender<(FeedPage, Option<u64>)>,
 ) -> Result<()> {
     let timeout = last_lsn.map_or(WAIT_TIMEOUT, |_| CATCH_UP_TIMEOUT);
     loop {
         let Some(page) = ignore_memory_refusal(feed.read_encoded_page(timeout).await)? else {
             continue;
         };
-        page_sender.send(page).await?;
         // The feed's cursor inside a transaction is not a number.
-        if let (Some(last_lsn), Ok(lsn)) = (last_lsn, feed.get_cursor().parse::<u64>())
+        let end_lsn = feed.get_cursor().parse::<u64>().ok();
+        page_sender.send((page, end_lsn)).await?;
+        if let (Some(last_lsn), Some(lsn)) = (last_lsn, end_lsn)
             && lsn >= last_lsn
         {
             return Ok(());
