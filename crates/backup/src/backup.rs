@@ -276,7 +276,9 @@ fn is_permanent(error: &anyhow::Error) -> bool {
         || matches!(
             error.downcast_ref(),
             Some(CopyError::Closed(
-                CloseReason::StoredDamage(_) | CloseReason::Forked { .. }
+                CloseReason::StoredDamage(_)
+                    | CloseReason::DamagedSeedFile { .. }
+                    | CloseReason::Forked { .. }
             ))
         )
         || (error.downcast_ref()).is_some_and(crate::aws_credentials::is_refusal)

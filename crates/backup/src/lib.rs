@@ -14,6 +14,7 @@ mod archive;
 mod audit;
 mod aws_credentials;
 mod backup;
+mod checkpoint_download;
 mod checkpoint_schedule;
 mod checkpoint_upload;
 mod clock_check;

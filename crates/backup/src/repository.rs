@@ -29,7 +29,7 @@ use bytes::Bytes;
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path as ObjectPath;
-use object_store::{GetResult, ObjectMeta, ObjectStoreExt};
+use object_store::{GetOptions, GetResult, ObjectMeta, ObjectStoreExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use waybill_engine::CheckpointPin;
@@ -295,7 +295,15 @@ impl Repository {
     }
 
     async fn get_object(&self, path: &ObjectPath) -> Result<GetResult> {
-        match self.location.store.get(path).await {
+        self.get_object_with(path, GetOptions::default()).await
+    }
+
+    pub(crate) async fn get_object_with(
+        &self,
+        path: &ObjectPath,
+        options: GetOptions,
+    ) -> Result<GetResult> {
+        match self.location.store.get_opts(path, options).await {
             Err(object_store::Error::NotFound { .. }) => {
                 Err(self.create_corruption_error(path, "the object is missing"))
             }
@@ -303,7 +311,11 @@ impl Repository {
         }
     }
 
-    fn set_error_path(&self, object: &ObjectPath, mut error: StorageError) -> anyhow::Error {
+    pub(crate) fn set_error_path(
+        &self,
+        object: &ObjectPath,
+        mut error: StorageError,
+    ) -> anyhow::Error {
         if let StorageError::Corrupt { path, .. } = &mut error {
             *path = self.location.get_display_path(object);
         }

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Result, bail, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
 use waybill_engine::{
     Database, DatabaseOptions, EpochStart, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, SystemClock,
 };
@@ -21,21 +20,20 @@ use waybill_vfs::SharedFileSystem;
 use waybill_wal::{DatabaseId, LogPosition, Lsn};
 
 use crate::audit::AuditRecord;
-use crate::file_receiver::CheckpointDirectory;
+use crate::checkpoint_download::download_checkpoint;
 use crate::inventory::Inventory;
 use crate::log_copy::LogCopy;
 use crate::objects::{LogObject, Object};
 use crate::pins::RestorePin;
-use crate::planner::{CompleteCheckpoint, Planner, RestorePlan};
+use crate::planner::{Planner, RestorePlan};
 use crate::repository::Head;
 use crate::time_target::{find_last_commit, find_lsn_at_time};
-use crate::{Repository, convert_to_unix_us, format_unix_us, ignore_corruption};
+use crate::{Repository, convert_to_unix_us, format_unix_us, ignore_corruption, is_corruption};
 
 /// Clients may hold an LSN in a double.
 const MAX_LSN: Lsn = 1 << f64::MANTISSA_DIGITS;
 /// A smaller offset between LSNs and their times is that between two clocks, and no promotion's.
 const MAX_CLOCK_SKEW_US: u64 = 26 * 3_600_000_000;
-const MAX_CONCURRENT_DOWNLOAD_COUNT: usize = 4;
 /// Bounds how far a restore jumps beyond both the clock and the archived LSNs: about 200 days.
 const MAX_EXCESS_JUMP_COUNT: u64 = 16;
 
@@ -123,14 +121,13 @@ async fn run_restore(
         now_us,
     )?;
     let path = &plan.path;
-    let primary = NewPrimary::begin(
+    let primary = NewPrimary::resume(
         restore.file_system,
         restore.directory,
         NodeId(rand::random()),
     )?;
     let result = async {
-        restore.download_checkpoint(&plan.checkpoint).await?;
-        restore.download_log(&plan, head.position).await?;
+        restore.download_database(&plan, head.position).await?;
         // The restore itself does not need the frames before the checkpoint.
         let commit = ignore_corruption(find_last_commit(repository, path).await)?.flatten();
         anyhow::Ok((restore.start_new_history(jump_lsn, options).await?, commit))
@@ -147,7 +144,10 @@ async fn run_restore(
             })
         }
         Err(error) => {
-            primary.remove_database()?;
+            // The next restore keeps the files of any other failure.
+            if is_corruption(&error) {
+                primary.remove_database()?;
+            }
             Err(error)
         }
     }
@@ -246,21 +246,13 @@ struct Restore<'a> {
 }
 
 impl Restore<'_> {
-    async fn download_checkpoint(&self, complete: &CompleteCheckpoint) -> Result<()> {
+    async fn download_database(&self, plan: &RestorePlan, head: LogPosition) -> Result<()> {
+        let complete = &plan.checkpoint;
         let path = self.directory.join(STORE_DIRECTORY_NAME);
         let checkpoint = &complete.pin.checkpoint;
-        let directory = &CheckpointDirectory::create(self.file_system, &path, checkpoint.clone())?;
-        tracing::info!(
-            lsn = checkpoint.lsn,
-            file_count = complete.tables.len(),
-            "downloading a checkpoint"
-        );
-        let downloads = stream::iter(&complete.tables).map(async |(listing, object)| {
-            let download = self.repository.download_table(object, listing, directory);
-            download.await.map(drop)
-        });
-        let downloads = downloads.buffer_unordered(MAX_CONCURRENT_DOWNLOAD_COUNT);
-        downloads.try_collect::<()>().await?;
+        download_checkpoint(self.repository, complete, self.file_system, &path).await?;
+        self.download_log(plan, head).await?;
+        // With a manifest, a later restore would verify the kept files again.
         Ok(install_checkpoint(self.file_system, &path, checkpoint)?)
     }
 

@@ -46,7 +46,10 @@ pub enum CopyError {
 impl CopyError {
     /// Returns whether the node's stored data failed verification.
     pub fn is_corruption(&self) -> bool {
-        matches!(self, Self::Closed(CloseReason::StoredDamage(_)))
+        matches!(
+            self,
+            Self::Closed(CloseReason::StoredDamage(_) | CloseReason::DamagedSeedFile { .. })
+        )
     }
 
     /// Returns whether the node holds another database or another history than the request.

@@ -218,14 +218,18 @@ pub(crate) fn remove_seed_directories(
     file_system: &dyn FileSystem,
     directory: &Path,
 ) -> Result<(), StorageError> {
-    [
-        SEED_STORE_DIRECTORY,
-        SEED_LOG_DIRECTORY,
-        SEED_DAMAGED_DIRECTORY,
-        SPOOL_DIRECTORY,
-    ]
-    .into_iter()
-    .try_for_each(|name| remove_subdirectory(file_system, directory, name))
+    remove_subdirectory(file_system, directory, SEED_STORE_DIRECTORY)?;
+    remove_seed_log(file_system, directory)
+}
+
+/// As [`remove_seed_directories`], but keeps the table files for the next attempt.
+pub(crate) fn remove_seed_log(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+) -> Result<(), StorageError> {
+    [SEED_LOG_DIRECTORY, SEED_DAMAGED_DIRECTORY, SPOOL_DIRECTORY]
+        .into_iter()
+        .try_for_each(|name| remove_subdirectory(file_system, directory, name))
 }
 
 /// Durably removes `directory/name` if it exists.

@@ -32,6 +32,17 @@ impl NewPrimary {
         directory: &Path,
         node_id: NodeId,
     ) -> Result<Self, NodeError> {
+        let primary = Self::resume(file_system, directory, node_id)?;
+        primary.remove_database()?;
+        Ok(primary)
+    }
+
+    /// As [`Self::begin`], but keeps the store directory of an unfinished primary.
+    pub fn resume(
+        file_system: &SharedFileSystem,
+        directory: &Path,
+        node_id: NodeId,
+    ) -> Result<Self, NodeError> {
         create_directory_durably(&**file_system, directory)?;
         let lock = lock_directory(&**file_system, directory)?;
         let is_unused = match NodeRecord::read(&**file_system, directory)? {
@@ -49,7 +60,7 @@ impl NewPrimary {
             _lock: lock,
         };
         primary.record.write(&**file_system, directory)?;
-        primary.remove_database()?;
+        remove_subdirectory(&**file_system, directory, LOG_DIRECTORY_NAME)?;
         Ok(primary)
     }
 

@@ -7,7 +7,7 @@ use waybill_sstable::{BlockCache, Sstable};
 use waybill_vfs::{IoContext, SharedFileSystem, StagedFile, StorageError, read_whole_file};
 
 use crate::Result;
-use crate::manifest::{MANIFEST_NAME, Manifest, TableRecord};
+use crate::manifest::{FileRecord, MANIFEST_NAME, Manifest, TableRecord};
 use crate::run::directory::format_file_name;
 use crate::state::DurableTables;
 
@@ -35,6 +35,16 @@ pub struct CheckpointFile {
     pub length: u64,
     /// Identifies the contents.
     pub checksum: u64,
+}
+
+impl CheckpointFile {
+    pub(crate) fn new(record: &FileRecord) -> Self {
+        Self {
+            name: format_file_name(record.number),
+            length: record.info.length,
+            checksum: record.info.checksum,
+        }
+    }
 }
 
 impl Checkpoint {
@@ -69,11 +79,10 @@ impl Checkpoint {
 
     /// Returns the files of the checkpoint, without the manifest.
     pub fn get_files(&self) -> Vec<CheckpointFile> {
-        let files = self.manifest.iter_files().map(|file| CheckpointFile {
-            name: format_file_name(file.number),
-            length: file.info.length,
-            checksum: file.info.checksum,
-        });
+        let files = self
+            .manifest
+            .iter_files()
+            .map(|file| CheckpointFile::new(file));
         files.collect()
     }
 

@@ -14,6 +14,7 @@
 
 mod checkpoint;
 mod compaction;
+mod incoming;
 mod key;
 mod layer;
 mod manifest;
@@ -34,6 +35,7 @@ pub use checkpoint::{
     verify_checkpoint_file,
 };
 pub use compaction::tiering::WriteLoad;
+pub use incoming::{KeptFile, complete_checkpoint_file, resume_checkpoint_copy};
 pub use layer::Row;
 pub use options::{StoreOptions, TableOptions};
 pub use read::scan::ScanOptions;

@@ -8,7 +8,8 @@
 //! | a diverged verdict | saves and removes its last frames, and reconnects |
 //! | a duplicate node id | takes a new one if it is the clone, and reconnects |
 //! | a foreign, forked or ahead verdict | halts, and keeps offering its position |
-//! | stored damage of the upstream | halts until it is restarted, so no re-seed hides the damage |
+//! | a damaged table file of the upstream | halts, keeps the copied files, and backs off until that is repaired |
+//! | other stored damage of the upstream | halts until it is restarted, so no re-seed hides the damage |
 
 use std::time::Duration;
 
@@ -61,7 +62,12 @@ impl Follower {
                     self.fail_seed();
                     (message, None)
                 }
-                CloseReason::StoredDamage(_) | CloseReason::DamagedSeedFile { .. } => {
+                CloseReason::DamagedSeedFile { .. } => {
+                    let message = describe(&reason);
+                    self.retry_seed_later(now);
+                    (message, Some(Unavailable::Corrupt))
+                }
+                CloseReason::StoredDamage(_) => {
                     self.has_seen_stored_damage = true;
                     (describe(&reason), Some(Unavailable::Corrupt))
                 }
@@ -75,9 +81,8 @@ impl Follower {
                     reason: error.to_string(),
                 };
                 let message = describe(&reason);
-                self.has_seen_stored_damage = true;
                 close_reason = Some(reason);
-                self.fail_seed();
+                self.retry_seed_later(now);
                 (message, Some(Unavailable::Corrupt))
             }
             Interruption::Seed(SeedFailure::Local(error)) => {
@@ -116,6 +121,13 @@ impl Follower {
         self.close_link(close_reason);
         self.selector.record_failure(now);
         self.record_error(message, halt);
+    }
+
+    /// Ends the seed, and leaves the upstream time to repair its file.
+    fn retry_seed_later(&mut self, now: Duration) {
+        let delay = self.take_seed_retry_delay();
+        self.selector.set_next_attempt_time(now + delay);
+        self.fail_seed();
     }
 
     /// Returns the pause after a failed attempt to seed, and doubles the next one.

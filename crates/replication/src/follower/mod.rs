@@ -8,7 +8,6 @@ use std::time::Duration;
 use waybill_engine::Epoch;
 use waybill_wal::LogPosition;
 
-use crate::directory::remove_seed_directories;
 use crate::failover::Rejoin;
 use crate::node_state::Phase;
 use crate::protocol::{Channel, CloseReason, Message, Purpose};
@@ -406,11 +405,11 @@ impl Follower {
             return Ok(None);
         }
         let is_readable = seed.resumes_reads();
-        self.seed = None;
+        let seed = self.seed.take();
         self.node
             .update_shared(|shared| shared.phase = Phase::CatchingUp { is_readable });
-        if self.failure.is_none() {
-            remove_seed_directories(&*self.node.file_system, &self.node.options.data_directory)?;
+        if let Some(seed) = seed.filter(|_| self.failure.is_none()) {
+            seed.remove_files()?;
         }
         Ok(None)
     }

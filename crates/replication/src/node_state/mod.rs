@@ -121,7 +121,7 @@ impl NodeState {
             Contents::Switching(database_id) => self.switch_to_seed(database_id)?,
             Contents::Database(database_id) => self.open_database(database_id)?,
         }
-        directory::remove_seed_directories(&*self.file_system, &self.options.data_directory)?;
+        directory::remove_seed_log(&*self.file_system, &self.options.data_directory)?;
         let now = self.clock.get_monotonic_time();
         if self.needs_reelection() {
             self.step_down(now);

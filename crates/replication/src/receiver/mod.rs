@@ -335,7 +335,7 @@ impl Receiver {
             }
         })?;
         self.upstream = Some((node_id, role));
-        let is_seed_abandoned = !requires_seed && seed.take().is_some();
+        seed.take_if(|_| !requires_seed);
         node.update_shared(|shared| {
             // A halt can last any time, and `serving` tells operators that the node has caught up.
             if shared.halt.take().is_some() && matches!(shared.phase, Phase::Serving) {
@@ -347,7 +347,8 @@ impl Receiver {
                 shared.phase = Phase::LOADING;
             }
         });
-        if is_seed_abandoned {
+        // An earlier process can have left files too.
+        if !requires_seed {
             remove_seed_directories(&*node.file_system, &node.options.data_directory)?;
         }
         tracing::info!(

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use waybill_engine::create_reserve_file;
-use waybill_store::{Checkpoint, install_checkpoint, verify_checkpoint_file};
+use waybill_store::{Checkpoint, complete_checkpoint_file, install_checkpoint};
 use waybill_vfs::{IoContext, StorageError};
 use waybill_wal::{DatabaseId, create_log, open_log};
 
 use super::SeedFailure;
-use super::paced_file::{PacedFile, WriteBack};
+use super::paced_file::WriteBack;
 use super::spool::Spool;
 use crate::NodeState;
 use crate::directory::{SEED_LOG_DIRECTORY, SEED_STORE_DIRECTORY};
@@ -24,8 +24,10 @@ pub struct SeedJob {
 pub(super) enum Task {
     WriteBack(WriteBack),
     VerifyFile {
+        file_index: usize,
         name: String,
-        file: PacedFile,
+        /// Whether an earlier process has written a part of it.
+        is_resumed: bool,
         checkpoint: Arc<Checkpoint>,
     },
     Seal {
@@ -46,10 +48,24 @@ impl SeedJob {
         SeedJobResult(match self.task {
             Task::WriteBack(write_back) => write_back.run().map_err(SeedFailure::Local),
             Task::VerifyFile {
+                file_index,
                 name,
-                file,
+                is_resumed,
                 checkpoint,
-            } => verify_file(node, name, &file, &checkpoint),
+            } => {
+                let directory = node.options.data_directory.join(SEED_STORE_DIRECTORY);
+                match complete_checkpoint_file(
+                    &node.file_system,
+                    &directory,
+                    &checkpoint,
+                    file_index,
+                ) {
+                    Err(error) if error.is_corruption() && !is_resumed => {
+                        Err(SeedFailure::DamagedFile { name, error })
+                    }
+                    result => result.map_err(SeedFailure::Local),
+                }
+            }
             Task::Seal {
                 offer,
                 checkpoint,
@@ -59,20 +75,6 @@ impl SeedJob {
                 node.switch_to_seed(database_id).map_err(SeedFailure::Fatal)
             }
         })
-    }
-}
-
-fn verify_file(
-    node: &NodeState,
-    name: String,
-    file: &PacedFile,
-    checkpoint: &Checkpoint,
-) -> Result<(), SeedFailure> {
-    file.file.sync_data().context("sync", &file.path)?;
-    let directory = node.options.data_directory.join(SEED_STORE_DIRECTORY);
-    match verify_checkpoint_file(&node.file_system, &directory, checkpoint, &name) {
-        Err(error) if error.is_corruption() => Err(SeedFailure::DamagedFile { name, error }),
-        result => Ok(result?),
     }
 }
 

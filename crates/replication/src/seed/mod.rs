@@ -9,15 +9,16 @@
 //!
 //! Frames are received during all five steps, so a seed never depends on the upstream's log
 //! retention. An upstream keeps nothing for a disconnected follower: it offers its newest
-//! checkpoint again, and the follower requests only the bytes that it lacks.
+//! checkpoint again, and the follower requests only the bytes that it lacks, also after its own restart.
 
 mod job;
 mod link_check;
 mod paced_file;
 mod source;
+mod space;
 mod spool;
 mod target;
 
 pub use job::{SeedJob, SeedJobResult};
-pub(crate) use source::SeedSource;
+pub(crate) use source::{SeedSource, describe_stored_damage};
 pub(crate) use target::{Seed, SeedFailure};

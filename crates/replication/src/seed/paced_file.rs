@@ -22,15 +22,23 @@ pub(super) struct PacedFile {
 pub(super) struct WriteBack(PacedFile);
 
 impl PacedFile {
-    pub fn create(file_system: &dyn FileSystem, path: PathBuf) -> Result<Self, StorageError> {
-        let file = file_system
-            .open(&path, OpenMode::Create)
-            .context("create", &path)?;
+    /// Continues after the first `length` bytes of the file. With 0, it is created.
+    pub fn open(
+        file_system: &dyn FileSystem,
+        path: PathBuf,
+        length: u64,
+    ) -> Result<Self, StorageError> {
+        let mode = if length == 0 {
+            OpenMode::Create
+        } else {
+            OpenMode::Write
+        };
+        let file = file_system.open(&path, mode).context("create", &path)?;
         Ok(Self {
             file,
             path,
-            length: 0,
-            written_back_length: 0,
+            length,
+            written_back_length: length,
         })
     }
 

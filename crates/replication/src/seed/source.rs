@@ -13,11 +13,26 @@ use waybill_wal::{DatabaseId, LogPosition};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::NodeState;
-use crate::protocol::{Message, OutputQueue, Purpose, SeedOffer};
+use crate::protocol::{CloseReason, Message, OutputQueue, Purpose, SeedOffer};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 /// How far ahead of the sent bytes the disk reads, so that it works while the socket does.
 const READ_AHEAD_BYTES: u64 = 4 * CHUNK_BYTES;
+
+/// Returns why a stream ends at the corruption `error`. A table file will be repaired, unlike the log.
+pub(crate) fn describe_stored_damage(error: &StorageError) -> CloseReason {
+    let (path, reason) = (error.get_path(), error.to_string());
+    match path
+        .file_name()
+        .filter(|_| path.extension() == Some("sst".as_ref()))
+    {
+        Some(name) => CloseReason::DamagedSeedFile {
+            name: name.to_string_lossy().into_owned(),
+            reason,
+        },
+        None => CloseReason::StoredDamage(reason),
+    }
+}
 
 pub(crate) struct SeedSource {
     file_system: SharedFileSystem,

@@ -40,7 +40,7 @@ impl Spool {
             .create_directory(&directory)
             .context("create", &directory)?;
         Ok(Self {
-            last_file: PacedFile::create(&*file_system, directory.join("0"))?,
+            last_file: PacedFile::open(&*file_system, directory.join("0"), 0)?,
             file_system,
             directory,
             range: SpoolRange { start, end: start },
@@ -67,7 +67,7 @@ impl Spool {
         );
         if self.last_file.length >= FILE_BYTES {
             let path = self.directory.join(self.file_count.to_string());
-            let next_file = PacedFile::create(&*self.file_system, path)?;
+            let next_file = PacedFile::open(&*self.file_system, path, 0)?;
             let full_file = std::mem::replace(&mut self.last_file, next_file);
             self.full_files
                 .push_back((full_file.path, full_file.length));

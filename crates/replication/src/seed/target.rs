@@ -1,10 +1,9 @@
-//! The follower's side of a seed. It outlives connections, but not the process.
+//! The follower's side of a seed. It outlives connections, and its files outlive the process.
 //!
 //! Invariants:
 //! - The follower's old database is untouched until the seed is complete, verified and durable.
 //! - A stage ends, and a new offer is adopted, only while no job is running.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
@@ -12,16 +11,17 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use waybill_engine::DiskLevel;
-use waybill_store::{Checkpoint, CheckpointFile};
+use waybill_store::{Checkpoint, CheckpointFile, KeptFile, resume_checkpoint_copy};
 use waybill_vfs::{IoContext, StorageError};
 use waybill_wal::{FrameBatch, Lsn};
 
 use super::job::{SeedJob, SeedJobResult, Task};
 use super::link_check::LinkCheck;
 use super::paced_file::PacedFile;
+use super::space::{check_space, remove_unusable_files};
 use super::spool::Spool;
 use crate::directory::{
-    SEED_STORE_DIRECTORY, SPOOL_DIRECTORY, remove_seed_directories, remove_subdirectory,
+    SEED_STORE_DIRECTORY, SPOOL_DIRECTORY, remove_seed_log, remove_subdirectory,
 };
 use crate::node_state::Phase;
 use crate::protocol::{SeedOffer, SpoolRange};
@@ -77,6 +77,8 @@ pub(crate) struct Seed {
 struct SeedFile {
     listing: CheckpointFile,
     received_bytes: u64,
+    /// Whether an earlier attempt has written a part of it, which a power loss can have damaged.
+    is_resumed: bool,
     /// Present while the file is partly received.
     writer: Option<PacedFile>,
 }
@@ -90,7 +92,7 @@ enum Stage {
 }
 
 impl Seed {
-    /// Starts a seed. It takes over the files and frames of `previous` that the offer also needs.
+    /// Starts a seed. It takes over the files on disk and the frames of `previous` that the offer needs.
     pub fn start(
         node: Arc<NodeState>,
         offer: SeedOffer,
@@ -123,44 +125,37 @@ impl Seed {
         served_lsn: Option<Lsn>,
     ) -> Result<Self, StorageError> {
         let (file_system, directory) = (&node.file_system, &node.options.data_directory);
-        let (mut old_files, old_spool, old_link_check) = match previous {
+        // Reading many footers again could take longer than the upstream waits.
+        let known_files = (previous.iter().flat_map(|previous| &previous.files))
+            .filter(|file| file.received_bytes == file.listing.length);
+        let known_files: BTreeMap<String, u64> =
+            (known_files.map(|file| (file.listing.name.clone(), file.listing.checksum))).collect();
+        let is_known = |file: &CheckpointFile| known_files.get(&file.name) == Some(&file.checksum);
+        let (old_spool, old_link_check) = match previous {
             Some(previous) if previous.offer.database_id == offer.database_id => {
-                let files = previous
-                    .files
-                    .into_iter()
-                    .filter(|file| file.received_bytes > 0);
-                (
-                    files
-                        .map(|file| (file.listing.name.clone(), file))
-                        .collect(),
-                    Some(previous.spool),
-                    previous.link_check,
-                )
+                (Some(previous.spool), previous.link_check)
             }
             _ => {
-                remove_seed_directories(&**file_system, directory)?;
-                (BTreeMap::new(), None, LinkCheck::default())
+                remove_seed_log(&**file_system, directory)?;
+                (None, LinkCheck::default())
             }
         };
-        let mut files = Vec::new();
-        for listing in checkpoint.get_files() {
-            files.push(match old_files.entry(listing.name.clone()) {
-                Entry::Occupied(old) if old.get().listing == listing => old.remove(),
-                _ => SeedFile {
-                    listing,
-                    received_bytes: 0,
-                    writer: None,
-                },
-            });
-        }
         let store_directory = directory.join(SEED_STORE_DIRECTORY);
-        file_system
-            .create_directory(&store_directory)
-            .context("create", &store_directory)?;
-        for name in old_files.keys() {
-            let path = store_directory.join(name);
-            file_system.remove_file(&path).context("remove", &path)?;
-        }
+        let kept_files =
+            resume_checkpoint_copy(file_system, &store_directory, &checkpoint, is_known)?;
+        let files = (checkpoint.get_files().into_iter().zip(kept_files)).map(|(listing, kept)| {
+            let received_bytes = match kept {
+                KeptFile::Complete => listing.length,
+                KeptFile::Partial(length) => length,
+            };
+            SeedFile {
+                listing,
+                received_bytes,
+                is_resumed: received_bytes > 0,
+                writer: None,
+            }
+        });
+        let files = Vec::from_iter(files);
 
         let reusable_spool = old_spool.filter(|spool| {
             let range = spool.lock().get_range();
@@ -183,16 +178,10 @@ impl Seed {
             copied_bytes: files.iter().map(|file| file.received_bytes).sum(),
             total_bytes: files.iter().map(|file| file.listing.length).sum(),
         };
-        let required_bytes = progress.total_bytes - progress.copied_bytes;
-        let available_bytes =
-            (file_system.get_available_bytes(directory)).context("access", directory)?;
-        if available_bytes < required_bytes {
-            remove_seed_directories(&**file_system, directory)?;
-            let message = format!(
-                "the checkpoint needs {required_bytes} more bytes, but only {available_bytes} are free"
-            );
-            return Err(io::Error::new(io::ErrorKind::StorageFull, message))
-                .context("seed", directory);
+        let spool_bytes = spool.lock().get_unread_bytes();
+        if let Err(error) = check_space(&node, progress, spool_bytes) {
+            remove_unusable_files(&node, progress)?;
+            return Err(error);
         }
         let database = node.get_database();
         Ok(Self {
@@ -270,6 +259,14 @@ impl Seed {
         self.queued_tasks.clear();
     }
 
+    /// Ends a seed that is complete, or has failed and is idle.
+    pub fn remove_files(self) -> Result<(), StorageError> {
+        let (node, progress) = (self.node.clone(), self.progress);
+        // Open files would keep their space.
+        drop(self);
+        remove_unusable_files(&node, progress)
+    }
+
     pub fn can_receive(&self) -> bool {
         let has_spool_capacity = match self.stage {
             Stage::Draining { max_spool_bytes } => {
@@ -294,7 +291,12 @@ impl Seed {
         let write_back = self.spool.lock().push_batch(batch)?;
         // Frames that are about to be drained need not reach the device, and a steady supply of
         // jobs would keep the copying stage from ending.
-        if self.is_copying() && !self.has_all_inputs() {
+        if self.is_copying() && !self.has_all_inputs() && write_back.is_some() {
+            check_space(
+                &self.node,
+                self.progress,
+                self.spool.lock().get_unread_bytes(),
+            )?;
             self.queued_tasks.extend(write_back.map(Task::WriteBack));
         }
         Ok(())
@@ -315,7 +317,8 @@ impl Seed {
             Some(writer) => writer,
             None => {
                 let directory = self.node.options.data_directory.join(SEED_STORE_DIRECTORY);
-                PacedFile::create(&*self.node.file_system, directory.join(&file.listing.name))?
+                let path = file.listing.get_partial_path(&directory);
+                PacedFile::open(&*self.node.file_system, path, file.received_bytes)?
             }
         };
         writer.append(bytes)?;
@@ -329,8 +332,9 @@ impl Seed {
         } else {
             let (name, checkpoint) = (file.listing.name.clone(), self.checkpoint.clone());
             self.queued_tasks.push_back(Task::VerifyFile {
+                file_index,
                 name,
-                file: writer,
+                is_resumed: file.is_resumed,
                 checkpoint,
             });
         }

@@ -20,7 +20,7 @@ use crate::protocol::{
     Action, Channel, CloseReason, DecodeError, Hello, MemberState, Message, PROTOCOL_VERSIONS,
     Purpose,
 };
-use crate::seed::SeedSource;
+use crate::seed::{SeedSource, describe_stored_damage};
 use crate::{NodeState, Role};
 use stream::Stream;
 
@@ -126,7 +126,7 @@ impl Sender {
             Ok(step) => return step,
             Err(Failure::Close(reason)) => reason,
             Err(Failure::Storage(error)) if error.is_corruption() => {
-                let reason = CloseReason::StoredDamage(error.to_string());
+                let reason = describe_stored_damage(&error);
                 if let Some(database) = self.node.get_database() {
                     database.report_corruption(error);
                 }

@@ -183,6 +183,90 @@ fn reseed_resumes_across_connection_losses_and_primary_restart() {
     cluster.wait_for_convergence(follower);
 }
 
+/// Runs until the seed of `follower` has 80% of the checkpoint. Returns the checkpoint's length.
+fn copy_most_of_seed(cluster: &mut Cluster, follower: usize) -> u64 {
+    let total_bytes = cluster
+        .get_database(PRIMARY)
+        .get_store_statistics()
+        .file_bytes;
+    cluster.start_node(follower).unwrap();
+    let link = &mut cluster.machines[follower].link;
+    (link.delivered_bytes, link.cut_offset) = (0, Some(total_bytes * 8 / 10));
+    cluster.wait_until(|cluster| cluster.machines[follower].link.cut_offset.is_none());
+    total_bytes
+}
+
+#[test]
+fn seed_that_is_killed_at_80_percent_copies_at_most_5_percent_twice() {
+    // A chunk that the cut interrupts has up to 1 MiB.
+    for (row_count, loses_source) in [(500, false), (500, true), (2500, false)] {
+        let (mut cluster, follower) =
+            create_cluster_with_follower_behind_retention(row_count, 60_000);
+        let total_bytes = copy_most_of_seed(&mut cluster, follower);
+
+        if loses_source {
+            cluster.crash_node(PRIMARY);
+            cluster.run_for(Duration::from_secs(30));
+            cluster.start_node(PRIMARY).unwrap();
+        }
+        let disk = cluster.machines[follower].disk.simulate_kill();
+        cluster.restart_node(follower, Some(disk));
+        cluster.machines[follower].link.delivered_bytes = 0;
+        cluster.wait_for_convergence(follower);
+
+        let delivered_bytes = cluster.machines[follower].link.delivered_bytes;
+        assert!(
+            (total_bytes / 5..total_bytes / 4).contains(&delivered_bytes),
+            "delivered_bytes={delivered_bytes}, total_bytes={total_bytes}"
+        );
+        assert_eq!(
+            list_top_level_entries(&cluster, follower),
+            ["node", "store", "wal"]
+        );
+    }
+}
+
+#[test]
+fn damaged_part_of_a_resumed_file_is_copied_again_and_blames_no_upstream() {
+    let (mut cluster, follower) = create_cluster_with_follower_behind_retention(100, 60_000);
+    copy_most_of_seed(&mut cluster, follower);
+    let disk = cluster.machines[follower].disk.simulate_kill();
+    let mut paths = disk.list_files().into_keys();
+    disk.flip_bit(
+        paths
+            .find(|path| path.extension() == Some("partial".as_ref()))
+            .unwrap(),
+        800,
+    );
+
+    cluster.restart_node(follower, Some(disk));
+
+    cluster.wait_until(|cluster| {
+        assert_ne!(cluster.get_status(follower).state, State::Halted);
+        cluster.has_converged(follower)
+    });
+}
+
+#[test]
+fn spool_that_outgrows_the_disk_is_dropped_and_the_files_are_kept() {
+    let (mut cluster, follower) = create_cluster_with_follower_behind_retention(200, 60_000);
+    let total_bytes = copy_most_of_seed(&mut cluster, follower);
+    let disk = cluster.machines[follower].disk.clone();
+    disk.set_capacity(Some(disk.get_used_bytes() + total_bytes / 5 + (3 << 20)));
+
+    // The upstream sends no file while frames are waiting.
+    cluster.commit_rows("spooled", 100, 60_000);
+    cluster.wait_until(|cluster| cluster.get_last_error(follower).contains("spooled log"));
+    cluster.run_for(Duration::from_secs(1));
+
+    assert_eq!(
+        list_top_level_entries(&cluster, follower),
+        ["node", "store", "store.seed", "wal"]
+    );
+    disk.set_capacity(None);
+    cluster.wait_for_convergence(follower);
+}
+
 #[test]
 fn seed_survives_cut_or_bit_flip_at_every_byte() {
     let mut cluster = Cluster::new();

@@ -7,6 +7,7 @@ mod failures;
 mod outside_changes;
 mod overlaps;
 mod promotions;
+mod resumed_restores;
 mod retention;
 mod sources;
 

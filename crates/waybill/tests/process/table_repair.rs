@@ -133,3 +133,22 @@ fn disk_that_keeps_failing_shows_in_health_until_its_record_is_deleted() {
     std::fs::remove_dir_all(follower.disk.get_data_directory().join("damaged-blocks")).unwrap();
     follower.wait_for_info("health", "ok");
 }
+
+#[test]
+fn seed_continues_once_its_source_has_repaired_a_file() {
+    let [primary, peer] = start_nodes(1000);
+    let mut peer_paths = Vec::new();
+    damage_longest_file(&peer, 50, &mut peer_paths);
+    damage_longest_file(&primary, 50, &mut Vec::new());
+    let arguments = format!("--follow {} --no-vote", primary.address);
+    let mut follower = Node::new(Disk::create_plain(), &arguments);
+    follower.spawn();
+    follower.wait_for_log_line("of the upstream is damaged");
+
+    // The same flip restores the peer's rows.
+    flip_bit(&peer_paths[0], peer_paths[0].metadata().unwrap().len() / 2);
+
+    follower.wait_for_info("state", "serving");
+    follower.assert_same_data(&primary);
+    wait_for_repairs(&primary, 1);
+}
