@@ -5,8 +5,11 @@
 //! suffix than the older files. Such a file needs one filter entry per prefix, not per key.
 //!
 //! The builder samples keys, and widens the file's range of omitted suffixes whenever a sample
-//! is ordered as its versions are. A key outside that range has its own entry, so the choice affects
+//! is ordered as its versions are, or has prefixes that each use a narrow part of all suffixes. The
+//! second test also holds after an export and an import, which replace the versions. A key outside that range has its own entry, so the choice affects
 //! speed, never a result.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +20,8 @@ const SAMPLE_INTERVAL: u64 = 31;
 const SAMPLE_LENGTH: usize = 128;
 /// A sample is ordered if at most this fraction of its neighbors are in the wrong order.
 const MAX_INVERSION_DIVISOR: usize = 16;
+/// The keys of a prefix are narrow if they span at most this fraction of a sample.
+const NARROW_SPAN_DIVISOR: usize = 8;
 /// This many suffixes at each end of a sample do not count, since they may come from wrong clocks.
 const OUTLIER_COUNT: usize = 4;
 /// Keeps the footer within its page.
@@ -47,6 +52,8 @@ impl OmittedKeys {
 #[derive(Debug)]
 struct SampledKey {
     suffix: Vec<u8>,
+    /// That of the first key with the same prefix.
+    first_suffix: Vec<u8>,
     version: u64,
     prefix_index: u64,
 }
@@ -58,6 +65,7 @@ pub struct OmissionChooser {
     omitted_keys: Option<OmittedKeys>,
     key_count: u64,
     prefix_count: u64,
+    first_suffix: Vec<u8>,
     sample: Vec<SampledKey>,
 }
 
@@ -68,6 +76,7 @@ impl OmissionChooser {
             omitted_keys: None,
             key_count: 0,
             prefix_count: 0,
+            first_suffix: Vec::new(),
             sample: Vec::new(),
         }
     }
@@ -75,7 +84,10 @@ impl OmissionChooser {
     /// Returns whether the next key, which has a complete prefix and then `suffix`, is omitted.
     #[inline]
     pub fn omit_key(&mut self, suffix: &[u8], version: u64, is_new_prefix: bool) -> bool {
-        self.prefix_count += u64::from(is_new_prefix);
+        if is_new_prefix {
+            self.prefix_count += 1;
+            suffix[..suffix.len().min(MAX_SUFFIX_BYTES)].clone_into(&mut self.first_suffix);
+        }
         self.key_count += 1;
         if self.key_count.is_multiple_of(SAMPLE_INTERVAL) {
             self.sample_key(suffix, version);
@@ -94,14 +106,16 @@ impl OmissionChooser {
     fn sample_key(&mut self, suffix: &[u8], version: u64) {
         self.sample.push(SampledKey {
             suffix: suffix[..suffix.len().min(MAX_SUFFIX_BYTES)].to_vec(),
+            first_suffix: self.first_suffix.clone(),
             version,
             prefix_index: self.prefix_count,
         });
         if self.sample.len() < SAMPLE_LENGTH {
             return;
         }
-        if is_ordered(&self.sample) {
-            (self.sample).sort_unstable_by(|left, right| left.suffix.cmp(&right.suffix));
+        let is_ordered = is_ordered(&self.sample);
+        (self.sample).sort_by(|left, right| left.suffix.cmp(&right.suffix));
+        if is_ordered || has_narrow_prefixes(&self.sample) {
             let mut min_suffix = &self.sample[OUTLIER_COUNT].suffix;
             let mut max_suffix = &self.sample[SAMPLE_LENGTH - 1 - OUTLIER_COUNT].suffix;
             if let Some(keys) = &self.omitted_keys {
@@ -130,4 +144,18 @@ fn is_ordered(sample: &[SampledKey]) -> bool {
         }
     }
     pair_count >= SAMPLE_LENGTH / 4 && inversion_count <= pair_count / MAX_INVERSION_DIVISOR
+}
+
+/// Returns whether the keys of most prefixes span a small part of the sorted `sample`, as the events of
+/// a shipment do. Sequence numbers and random suffixes span about half of it up to a sampled key.
+fn has_narrow_prefixes(sample: &[SampledKey]) -> bool {
+    let (mut prefixes, mut span_count, mut wide_count) = (BTreeSet::new(), 0, 0);
+    for key in sample.iter().filter(|key| key.first_suffix != key.suffix) {
+        let start = sample.partition_point(|other| other.suffix < key.first_suffix);
+        let end = sample.partition_point(|other| other.suffix <= key.suffix);
+        prefixes.insert(key.prefix_index);
+        span_count += 1;
+        wide_count += usize::from(end - start > SAMPLE_LENGTH / NARROW_SPAN_DIVISOR);
+    }
+    prefixes.len() >= SAMPLE_LENGTH / 4 && wide_count <= span_count / 4
 }

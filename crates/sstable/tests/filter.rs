@@ -79,6 +79,23 @@ fn keys_with_time_ordered_suffixes_take_a_fraction_of_the_memory() {
 }
 
 #[test]
+fn imported_histories_take_as_little_memory_although_their_versions_are_lost() {
+    let (_, ordered_bytes) = open_histories(|_, version| version);
+    let (mut random, mut first_suffix) = (SmallRng::seed_from_u64(3), 0);
+    let (table, imported_bytes) = open_histories(|index, _| {
+        if index == 0 {
+            first_suffix = random.random_range(MIN_VERSION..END_VERSION * 9 / 10);
+        }
+        first_suffix + index * END_VERSION / 100
+    });
+    assert!(
+        imported_bytes <= ordered_bytes * 5 / 4,
+        "{imported_bytes} for {ordered_bytes}"
+    );
+    assert_rejects_suffix(&table, END_VERSION);
+}
+
+#[test]
 fn suffixes_from_wrong_clocks_do_not_admit_new_or_old_keys() {
     let (table, _) = open_histories(|_, version| match version % 500 {
         0 => version % 7,
