@@ -52,7 +52,7 @@ pub use commit::{
     WriteRequest,
 };
 pub use database::{CheckpointPin, Database};
-pub use digest::{compute_cancellable_digest, compute_digest};
+pub use digest::{RangeDigest, compute_cancellable_digest, compute_digest, compute_range_digest};
 pub use disk_space::DiskLevel;
 pub use feed::{Change, FeedSink};
 pub use format::inspect::{

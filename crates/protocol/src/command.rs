@@ -87,6 +87,13 @@ pub enum Command<'a> {
     Digest {
         at_lsn: Option<u64>,
     },
+    /// An empty `before` is unbounded.
+    DigestRange {
+        snapshot_id: u64,
+        table: &'a [u8],
+        from: &'a [u8],
+        before: &'a [u8],
+    },
     PinView {
         lsn: u64,
     },
@@ -206,6 +213,12 @@ impl<'a> Command<'a> {
                     .then(|| arguments.take_number("AT"))
                     .transpose()?,
             },
+            CommandKind::DigestRange => Self::DigestRange {
+                snapshot_id: arguments.take_number("snapshot_id")?,
+                table: arguments.take_bytes("table")?,
+                from: arguments.take_bytes("from")?,
+                before: arguments.take_bytes("before")?,
+            },
             CommandKind::PinView => Self::PinView {
                 lsn: arguments.take_number("lsn")?,
             },
@@ -311,6 +324,7 @@ impl<'a> Arguments<'a> {
             b"SNAPSHOT.OPEN" => CommandKind::OpenSnapshot,
             b"SNAPSHOT.CLOSE" => CommandKind::CloseSnapshot,
             b"DB.DIGEST" => CommandKind::Digest,
+            b"DB.DIGESTRANGE" => CommandKind::DigestRange,
             b"DB.PIN" => CommandKind::PinView,
             b"REPAIR.READ" => CommandKind::ReadForRepair,
             b"DB.CHECKPOINT" => CommandKind::Checkpoint,

@@ -74,6 +74,10 @@ const COMMANDS: &[(&str, &str)] = &[
         "cursor [LIMIT n] [WAIT ms]: returns the transactions that committed after a cursor",
     ),
     ("db.digest", "[AT lsn]: hashes all stored data"),
+    (
+        "db.digestrange",
+        "snapshot_id table from before: hashes the rows of a key range",
+    ),
     ("db.pin", "lsn: opens a snapshot once this node reaches lsn"),
     ("db.checkpoint", "writes a checkpoint and returns its LSN"),
     (

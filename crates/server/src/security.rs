@@ -103,6 +103,7 @@ impl Role {
             | CommandKind::AbortImport => Self::Write,
             CommandKind::DropSchemaObject
             | CommandKind::Digest
+            | CommandKind::DigestRange
             | CommandKind::PinView
             | CommandKind::ReadForRepair
             | CommandKind::Checkpoint

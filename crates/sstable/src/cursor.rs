@@ -16,6 +16,8 @@ use crate::{IoMode, ReadError};
 /// The values of this many entries are prefetched: the length of a typical scan.
 const PREFETCHED_VALUE_COUNT: usize = 10;
 const MAX_PREFETCHED_VALUE_BYTES: usize = 1280;
+/// A long scan keeps between one and two times this many pages in flight: 512 KiB.
+const READ_AHEAD_PAGE_COUNT: u32 = 128;
 
 /// A key, its version, and its value.
 pub type Entry<'a> = (&'a [u8], u64, EntryValue<&'a [u8]>);
@@ -26,6 +28,7 @@ pub struct Cursor<'a> {
     reader: &'a ExtentReader,
     pub(crate) reverse: bool,
     mode: IoMode,
+    is_long_scan: bool,
     /// Replaces the block cache in a sequential scan.
     window: Option<Box<ReadWindow>>,
     block: Bytes,
@@ -60,6 +63,7 @@ impl<'a> Cursor<'a> {
             reader,
             reverse,
             mode,
+            is_long_scan: false,
             window,
             block: Bytes::new(),
             block_page: 0,
@@ -67,6 +71,12 @@ impl<'a> Cursor<'a> {
             record_index: 0,
             decoded: Box::default(),
         }
+    }
+
+    /// Makes a blocking forward cursor read ahead whenever it enters an aligned part of the file. That
+    /// needs no state, so it also serves a scan that is divided into many requests.
+    pub fn set_long_scan(&mut self) {
+        self.is_long_scan = self.mode == IoMode::Blocking && !self.reverse && self.window.is_none();
     }
 
     /// Returns the current key, version and value, or `None` at the end.
@@ -241,6 +251,9 @@ impl<'a> Cursor<'a> {
             let Some(extent) = self.find_adjacent_block() else {
                 return Ok(());
             };
+            if self.is_long_scan {
+                self.read_ahead(extent.first_page)?;
+            }
             self.load_block(extent)?;
             let last_index = Block::new(&self.block).get_group_count() - 1;
             self.group_index = if self.reverse { last_index } else { 0 };
@@ -257,6 +270,16 @@ impl<'a> Cursor<'a> {
         self.record_index = passed_count.saturating_sub(1);
         self.decode_entry(0);
         Ok(())
+    }
+
+    /// Must precede the move from the current block to the one at `page`.
+    fn read_ahead(&self, page: u32) -> Result<(), ReadError> {
+        let has_entered_part =
+            page / READ_AHEAD_PAGE_COUNT != self.block_page / READ_AHEAD_PAGE_COUNT;
+        match has_entered_part || self.block_page == 0 {
+            true => (self.reader.descriptor).read_ahead(page, 2 * READ_AHEAD_PAGE_COUNT),
+            false => Ok(()),
+        }
     }
 
     /// Returns the block that follows the current one in the direction of the scan.

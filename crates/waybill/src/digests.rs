@@ -18,7 +18,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// The digests of several nodes at one LSN.
 pub struct Digests {
     pub lsn: Lsn,
-    /// One digest per address.
+    /// One digest, or the id of one snapshot, per address.
     pub values: Vec<String>,
 }
 
@@ -26,6 +26,12 @@ impl Digests {
     pub fn are_equal(&self) -> bool {
         self.values.windows(2).all(|pair| pair[0] == pair[1])
     }
+}
+
+#[derive(Clone, Copy)]
+enum Request {
+    Digest,
+    Snapshot,
 }
 
 enum Attempt {
@@ -40,10 +46,28 @@ pub async fn collect_digests(
     connector: &Connector,
     retry_timeout: Duration,
 ) -> Result<Digests> {
+    collect_replies(addresses, connector, retry_timeout, Request::Digest).await
+}
+
+/// As [`collect_digests`], but opens a snapshot on each node.
+pub async fn open_snapshots(
+    addresses: &[String],
+    connector: &Connector,
+    retry_timeout: Duration,
+) -> Result<Digests> {
+    collect_replies(addresses, connector, retry_timeout, Request::Snapshot).await
+}
+
+async fn collect_replies(
+    addresses: &[String],
+    connector: &Connector,
+    retry_timeout: Duration,
+    request: Request,
+) -> Result<Digests> {
     let start = Instant::now();
     let mut lead_factor = 2;
     loop {
-        match attempt_collection(addresses, connector, lead_factor, retry_timeout).await? {
+        match attempt_collection(addresses, connector, request, lead_factor, retry_timeout).await? {
             Attempt::Complete(digests) => return Ok(digests),
             Attempt::Repeat { reason } if start.elapsed() > retry_timeout => {
                 bail!("found no common LSN within {retry_timeout:?}: {reason}")
@@ -57,6 +81,7 @@ pub async fn collect_digests(
 async fn attempt_collection(
     addresses: &[String],
     connector: &Connector,
+    request: Request,
     lead_factor: u32,
     catch_up_timeout: Duration,
 ) -> Result<Attempt> {
@@ -70,7 +95,8 @@ async fn attempt_collection(
             let reason = format!("the nodes have applied LSNs {lsns:?}");
             return Ok(Attempt::Repeat { reason });
         }
-        return request_digests(addresses, connector, None).await;
+        let lsn = matches!(request, Request::Snapshot).then_some(highest_lsn);
+        return request_digests(addresses, connector, request, lsn).await;
     }
 
     let target_lsn = highest_lsn + (highest_lsn - initial_lsn) * Lsn::from(lead_factor);
@@ -88,7 +114,7 @@ async fn attempt_collection(
         Ok(Attempt::Repeat { reason })
     };
     tokio::select! {
-        attempt = request_digests(addresses, connector, Some(target_lsn)) => attempt,
+        attempt = request_digests(addresses, connector, request, Some(target_lsn)) => attempt,
         attempt = wait_for_stall => attempt,
     }
 }
@@ -106,16 +132,32 @@ async fn fetch_applied_lsns(addresses: &[String], connector: &Connector) -> Resu
 async fn request_digests(
     addresses: &[String],
     connector: &Connector,
+    request: Request,
     target_lsn: Option<Lsn>,
 ) -> Result<Attempt> {
-    let mut command = Command::new("DB.DIGEST");
+    let mut command = Command::new(match request {
+        Request::Digest => "DB.DIGEST",
+        Request::Snapshot => "DB.PIN",
+    });
     if let Some(lsn) = target_lsn {
-        command.add("AT").add_integer(lsn);
+        if let Request::Digest = request {
+            command.add("AT");
+        }
+        command.add_integer(lsn);
     }
     let request_digest = async |address: &String| -> waybill_client::Result<_> {
         let connection = Connection::connect_with(address, connector).await?;
-        let [lsn, digest] = connection.execute_command(&command).await?.into_tuple()?;
-        Ok((lsn.into_u64()?, digest.into_string()?))
+        let reply = connection.execute_command(&command).await?;
+        Ok(match request {
+            Request::Digest => {
+                let [lsn, digest] = reply.into_tuple()?;
+                (lsn.into_u64()?, digest.into_string()?)
+            }
+            Request::Snapshot => {
+                let [lsn, snapshot_id, _] = reply.into_tuple()?;
+                (lsn.into_u64()?, snapshot_id.into_u64()?.to_string())
+            }
+        })
     };
     let replies = join_all(addresses.iter().map(request_digest)).await;
 

@@ -1,6 +1,7 @@
 //! The `waybill` command. Each subcommand is a module of [`commands`].
 
 mod commands;
+mod differences;
 mod digests;
 mod discovery;
 mod durability;

@@ -56,6 +56,14 @@ impl<'a> IndexCheck<'a> {
         }
     }
 
+    /// Adds the rows that `other`, a check of the same table, has got.
+    pub fn add_rows_of(&mut self, other: Self) {
+        for ((_, sum), (_, other)) in self.expected_sums.iter_mut().zip(other.expected_sums) {
+            sum.count += other.count;
+            sum.hash = sum.hash.wrapping_add(other.hash);
+        }
+    }
+
     /// Fails as corruption if an index differs from the rows. Succeeds once `is_cancelled`.
     pub fn compare_entries(
         mut self,

@@ -221,6 +221,15 @@ impl<'a> Session<'a> {
                 self.get_writer().write_status("OK");
             }
             Command::Digest { at_lsn } => self.compute_digest(at_lsn).await?,
+            Command::DigestRange {
+                snapshot_id,
+                table,
+                from,
+                before,
+            } => {
+                self.compute_range_digest(snapshot_id, table, from..before)
+                    .await?
+            }
             Command::PinView { lsn } => self.pin_view(lsn).await?,
             Command::ReadForRepair {
                 snapshot_id,

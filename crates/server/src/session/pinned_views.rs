@@ -1,10 +1,13 @@
 //! Commands that read the state at an agreed LSN, for comparing and repairing nodes.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use waybill_engine::{Database, RepairError, View, answer_repair_request, convert_storage_error};
+use waybill_engine::{
+    Database, RepairError, View, answer_repair_request, compute_range_digest, convert_storage_error,
+};
 use waybill_protocol::{Error, ErrorCode};
 
 use super::reads::reject_unreached_lsn;
@@ -49,6 +52,34 @@ impl Session<'_> {
         writer.write_integer(commit_lsn);
         writer.write_integer(snapshot_id);
         writer.write_bytes(format!("{:016x}", position.checksum).as_bytes());
+        Ok(())
+    }
+
+    pub(super) async fn compute_range_digest(
+        &mut self,
+        snapshot_id: u64,
+        table: &[u8],
+        keys: Range<&[u8]>,
+    ) -> Result<(), Failure> {
+        let database = self.get_database().await?;
+        let permit = self.context.digest_permits.clone().acquire_owned();
+        let permit = self.wait_on_database(&database, permit).await?;
+        let (view, _) = self.context.snapshots.get_view(snapshot_id, &database)?;
+        let [table, from, before] = [table, keys.start, keys.end].map(<[u8]>::to_vec);
+        let task = run_cancellable(move |cancellation| {
+            let _permit = permit;
+            let bounds = (&from[..], Some(&before[..]).filter(|key| !key.is_empty()));
+            let table = view.get_schema().find_table(&table)?;
+            compute_range_digest(&view, table, bounds, || cancellation.is_cancelled())
+                .map_err(|error| convert_storage_error(&error))
+        });
+        let digest = self.wait_on_database(&database, task).await??;
+        let mut writer = self.get_writer();
+        writer.begin_array(3);
+        writer.write_bytes(format!("{:032x}", digest.hash).as_bytes());
+        writer.write_integer(digest.row_count);
+        writer.begin_array(digest.iter_sampled_keys().count());
+        (digest.iter_sampled_keys()).for_each(|key| writer.write_bytes(key));
         Ok(())
     }
 

@@ -13,6 +13,11 @@ use crate::read::scan::scan_layers;
 use crate::repair::damage::DamageRegistry;
 use crate::{ReadError, Result, SequenceNumber};
 
+/// Each part of a scan reads up to 1 MiB of each run beyond its end.
+const MIN_SPLIT_RUN_BYTES: u64 = 16 << 20;
+const MAX_SPLIT_COUNT: u64 = 256;
+const MAX_SPLIT_ROW_BYTES: u64 = 256 << 10;
+
 /// The rows of one table at one moment.
 #[derive(Clone)]
 pub struct TableScanner {
@@ -24,6 +29,29 @@ pub struct TableScanner {
 }
 
 impl TableScanner {
+    /// Returns ascending keys with `lower < key < upper`, at which several threads can divide a scan.
+    /// There are none for a small table, and none for long rows, of which each scan holds one per run.
+    pub fn list_split_keys(&self, lower: &[u8], upper: Option<&[u8]>) -> Vec<&[u8]> {
+        let runs = || self.layers.iter().filter_map(Layer::as_run);
+        if runs().any(|run| run.totals.length > run.totals.entry_count.max(1) * MAX_SPLIT_ROW_BYTES)
+        {
+            return Vec::new();
+        }
+        let keys =
+            (runs().filter(|run| run.totals.length >= MIN_SPLIT_RUN_BYTES)).flat_map(|run| {
+                let first_keys = run.files.iter().map(|file| file.get_first_key());
+                first_keys.chain(run.record.key_sample.iter_keys())
+            });
+        let range = KeyRange { lower, upper };
+        let mut keys = Vec::from_iter(keys.filter(|&key| key > lower && range.ends_after(key)));
+        keys.sort_unstable();
+        keys.dedup();
+        let total_bytes: u64 = runs().map(|run| run.totals.length).sum();
+        let max_count = (total_bytes / MIN_SPLIT_RUN_BYTES).clamp(1, MAX_SPLIT_COUNT);
+        let step = keys.len().div_ceil(max_count as usize).max(1);
+        keys.into_iter().skip(step / 2).step_by(step).collect()
+    }
+
     /// Calls `visit` with the key, version and value of each row with `lower <= key < upper`, in
     /// ascending key order, until it returns `Break`. The rows before an error are right.
     pub fn scan_rows(

@@ -12,6 +12,8 @@ use crate::read::layer_iterator::IteratorEntry;
 use crate::run::Run;
 use crate::run::directory::TableFile;
 
+const MIN_LONG_SCAN_ROW_COUNT: usize = 256;
+
 pub(crate) struct RunCursor<'a> {
     /// The files that follow the open one in the direction of the scan.
     remaining_files: &'a [Arc<TableFile>],
@@ -100,7 +102,11 @@ impl<'a> RunCursor<'a> {
                             mode,
                         );
                     }
-                    result?
+                    let mut cursor = result?;
+                    if prefix.is_none() && options.limit >= MIN_LONG_SCAN_ROW_COUNT {
+                        cursor.set_long_scan();
+                    }
+                    cursor
                 }
             };
             if cursor.get_entry().is_some() {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 
+use crate::differences::describe_differences;
 use crate::digests::collect_digests;
 use crate::discovery::AddressOptions;
 use crate::exit_status::CORRUPTION;
@@ -37,6 +38,14 @@ pub async fn run(options: Options) -> Result<ExitCode> {
     let (node_count, lsn) = (addresses.len(), digests.lsn);
     if !digests.are_equal() {
         writeln!(io::stderr(), "error: the nodes differ at LSN {lsn}")?;
+        let lines = match describe_differences(&addresses, &connector, options.timeout).await {
+            Ok(lines) if lines.is_empty() => {
+                vec!["no row differs; compare the definitions of the tables".to_owned()]
+            }
+            Ok(lines) => lines,
+            Err(error) => vec![format!("cannot find the rows that differ: {error:#}")],
+        };
+        writeln!(io::stderr(), "{}", lines.join("\n"))?;
         return Ok(CORRUPTION.into());
     }
     match node_count {

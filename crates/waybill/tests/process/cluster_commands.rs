@@ -185,6 +185,33 @@ fn verify_reports_one_differing_value_at_equal_lsn() {
 }
 
 #[test]
+fn verify_names_the_first_and_the_last_key_that_differ() {
+    let mut original = Node::create_primary("");
+    // Enough for several threads.
+    for index in 0..40 {
+        original.connect().put_rows(&format!("{index:02}/"), 1000);
+    }
+    let digest = original.connect().get_digest();
+    original.connect().execute_for_number("DB.CHECKPOINT");
+    assert_eq!(original.connect().get_digest(), digest);
+    original.kill();
+    let mut copy = Node::new(original.disk.take_snapshot(), "");
+    let commits = ["DELETE t 07/00123", "PUT t 31/00999 1 n 1"];
+    for (operation, node) in commits.into_iter().zip([&mut original, &mut copy]) {
+        node.start();
+        node.connect()
+            .execute_for_number(&format!("COMMIT - {operation}"));
+    }
+
+    let arguments = format!("verify --address {},{}", original.address, copy.address);
+    let output = run_command(&mut build_command(&arguments)).expect_status(3);
+
+    let expected = r#"table t differs from key "07/00123" through key "31/00999""#;
+    assert!(output.stderr.contains(expected), "{}", output.stderr);
+    assert_eq!(copy.connect().get_info_number("snapshot_count"), 0);
+}
+
+#[test]
 fn verify_passes_under_load_with_a_relay() {
     let primary = Node::create_primary("--checkpoint-interval 1MiB");
     let relay = Node::create_follower(&primary.address);
