@@ -27,3 +27,5 @@ that shares most files. So the spool needs only the log of one attempt.
 
 The follower used to halt until its restart, so that no re-seed would hide the damage. That reason holds for the log only.
 A table file now [heals](online-repair.md) within seconds, so the follower keeps its files and tries again.
+
+A range request to `rclone serve s3` was answered with status 200, which the client refuses. So after any error, a resumed file is fetched whole once.

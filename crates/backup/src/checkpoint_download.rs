@@ -13,9 +13,9 @@ use waybill_store::{
 };
 use waybill_vfs::{File, IoContext, OpenMode, SharedFileSystem, StorageError};
 
+use crate::Repository;
 use crate::objects::{Object, TableObject};
 use crate::planner::CompleteCheckpoint;
-use crate::{Repository, is_corruption};
 
 /// One connection to S3 carries 50 to 100 MB/s.
 const MAX_CONCURRENT_DOWNLOAD_COUNT: usize = 16;
@@ -54,10 +54,8 @@ pub async fn download_checkpoint(
     );
     let downloads = stream::iter(missing_files).map(async |(index, listing, object, offset)| {
         match download.fetch_file(index, listing, object, offset).await {
-            // A power loss can have damaged the part that was kept.
-            Err(error) if offset > 0 && is_corruption(&error) => {
-                download.fetch_file(index, listing, object, 0).await
-            }
+            // A power loss can have damaged the kept part, and some servers refuse a range.
+            Err(_) if offset > 0 => download.fetch_file(index, listing, object, 0).await,
             result => result,
         }
     });

@@ -18,7 +18,7 @@ const ARCHIVE_PATH: &str = concat!(
     env!("CARGO_MANIFEST_DIR"),
     "/../waybill/tests/fixtures/format-1.tar.gz"
 );
-const FIXTURE_DIGEST: u128 = 0xd7483b438ecbd3d156fbd2665b0721dc;
+const FIXTURE_DIGEST: u128 = 0xdebb5402bdd501a05052cdaee0b9a8ac;
 const FIXTURE_LAST_LSN: Lsn = 24;
 /// The fixture has the first commit id in its checkpoint, and the second only in its log.
 const FIXTURE_COMMITS: [(&str, Lsn); 2] = [

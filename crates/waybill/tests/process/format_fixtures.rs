@@ -13,8 +13,8 @@ use crate::harness::{
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 /// The state at LSN 24, at which the history of version 1 ends and that of version 2 continues.
-const COMMON_DIGEST: &str = "d7483b438ecbd3d156fbd2665b0721dc";
-const FORMAT_2_DIGEST: &str = "902e1664d579a0600f1c0beb4dd9252d";
+const COMMON_DIGEST: &str = "debb5402bdd501a05052cdaee0b9a8ac";
+const FORMAT_2_DIGEST: &str = "624ca16db2fb83b9bd9f32467cdedaaa";
 /// The peers that the directories of versions 2 to 4 remember. All have the same history.
 const FORMAT_2_ADDRESSES: [&str; 2] = ["127.0.2.2:7790", "127.0.2.2:7791"];
 

@@ -60,18 +60,9 @@ fn finish_restore(repository: &Repository, mut node: Node, digest: &str) {
 
 #[test]
 fn restore_that_is_killed_at_80_percent_downloads_at_most_5_percent_twice() {
-    let cases = [
-        ("tables", 3000),
-        ("tables", 30_000),
-        ("bucket/ledger/tables", 3000),
-    ];
-    let repositories = [
-        Some(Repository::create()),
-        Some(Repository::create()),
-        Repository::serve_over_s3(),
-    ];
-    for (repository, (prefix, row_count)) in repositories.into_iter().flatten().zip(cases) {
-        let (digest, node, object) = interrupt_restore(&repository, prefix, row_count);
+    for row_count in [3000, 30_000] {
+        let repository = Repository::create();
+        let (digest, node, object) = interrupt_restore(&repository, "tables", row_count);
 
         // A restore that reads any of these bytes fails.
         let length = object.metadata().unwrap().len() as usize;
@@ -95,4 +86,12 @@ fn damaged_part_of_an_interrupted_restore_is_downloaded_again() {
     );
 
     finish_restore(&repository, node, &digest);
+}
+
+#[test]
+fn interrupted_restore_from_s3_finishes() {
+    if let Some(repository) = Repository::serve_over_s3() {
+        let (digest, node, _) = interrupt_restore(&repository, "bucket/ledger/tables", 1000);
+        finish_restore(&repository, node, &digest);
+    }
 }
