@@ -414,3 +414,20 @@ def test_latest_session_sees_the_commits_of_another_client(cluster, client, ship
             else:
                 with session.open_snapshot() as snapshot:
                     assert snapshot.lsn >= lsn
+
+
+def test_feed_selects_tables_and_prefixes(client, shipments):
+    other = Table(f"{shipments.name}_other", Shipment)
+    client.create_table(other)
+    feeds = [
+        client.open_feed(tables=[other.name]),
+        client.open_feed(tables=[(shipments, "b"), other]),
+    ]
+    client.commit(Transaction().delete(shipments, "a"))
+    client.commit(Transaction().delete(shipments, "a").delete(shipments, "b1").delete(other, "c"))
+    for feed, expected in zip(feeds, [[b"c"], [b"b1", b"c"]], strict=True):
+        [transaction] = feed.read_page(60)
+        assert [change.key for change in transaction.changes] == expected
+    for tables in [[], "shipments", (shipments, "b")]:
+        with pytest.raises(ValueError, match="tables must be"):
+            client.open_feed(tables=tables)

@@ -87,6 +87,13 @@ pub enum Command<'a> {
     Digest {
         at_lsn: Option<u64>,
     },
+    /// An empty `before` is unbounded.
+    DigestRange {
+        snapshot_id: u64,
+        table: &'a [u8],
+        from: &'a [u8],
+        before: &'a [u8],
+    },
     PinView {
         lsn: u64,
     },
@@ -206,6 +213,12 @@ impl<'a> Command<'a> {
                     .then(|| arguments.take_number("AT"))
                     .transpose()?,
             },
+            CommandKind::DigestRange => Self::DigestRange {
+                snapshot_id: arguments.take_number("snapshot_id")?,
+                table: arguments.take_bytes("table")?,
+                from: arguments.take_bytes("from")?,
+                before: arguments.take_bytes("before")?,
+            },
             CommandKind::PinView => Self::PinView {
                 lsn: arguments.take_number("lsn")?,
             },
@@ -240,7 +253,17 @@ impl<'a> Command<'a> {
             // These take effect whatever their arguments, as the client pipelines requests after them.
             CommandKind::BeginMulti => return Ok(Self::BeginMulti),
             CommandKind::SelectDatabase => {
-                let is_default = arguments.eq([b"0"]);
+                let index = arguments.next().filter(|_| arguments.is_empty());
+                let is_number = |text: &[u8]| {
+                    str::from_utf8(text).is_ok_and(|text| text.parse::<i64>().is_ok())
+                };
+                if !index.is_some_and(is_number) {
+                    return Err(Error::invalid(
+                        "SQL is not supported, and SELECT takes only the database 0; read with READ GET \
+                         table key or READ SCAN table LIMIT n",
+                    ));
+                }
+                let is_default = index == Some(b"0");
                 return Ok(Self::SelectDatabase { is_default });
             }
             CommandKind::ExecuteMulti => Self::ExecuteMulti,
@@ -301,6 +324,7 @@ impl<'a> Arguments<'a> {
             b"SNAPSHOT.OPEN" => CommandKind::OpenSnapshot,
             b"SNAPSHOT.CLOSE" => CommandKind::CloseSnapshot,
             b"DB.DIGEST" => CommandKind::Digest,
+            b"DB.DIGESTRANGE" => CommandKind::DigestRange,
             b"DB.PIN" => CommandKind::PinView,
             b"REPAIR.READ" => CommandKind::ReadForRepair,
             b"DB.CHECKPOINT" => CommandKind::Checkpoint,

@@ -8,9 +8,9 @@ from collections.abc import Iterable, Sequence
 from datetime import timedelta
 from typing import Any, Literal
 
-from waybill.commits import Committer, check_commit_ids, create_unsent_error
+from waybill.commits import Committer, ReturningLsn, check_commit_ids, create_unsent_error
 from waybill.errors import ConnectError, OutcomeUnknownError, PipelineError, WaybillError
-from waybill.feed import ChangeFeed
+from waybill.feed import ChangeFeed, Selection
 from waybill.find import Count, Find, iter_pages
 from waybill.imports import Import
 from waybill.indexes import Index, list_indexes, wait_for_index
@@ -21,7 +21,7 @@ from waybill.schema import SchemaCache
 from waybill.session import Session
 from waybill.snapshot import Snapshot
 from waybill.table import Key, Row, T, Table, encode_key
-from waybill.transaction import Transaction
+from waybill.transaction import CommitResult, Transaction
 
 PIPELINE_DEPTH = 1024
 """The number of commits that `Client.commit_many` sends before it waits."""
@@ -191,6 +191,18 @@ class Client:
         """
         return self._session.execute_commit(b"COMMIT", commit_id, transaction.arguments)
 
+    def commit_returning(
+        self, transaction: Transaction, commit_id: Key | None = None
+    ) -> CommitResult:
+        """As `commit`, with the values of `Transaction.return_columns`, also for a repeated id."""
+        lsn = self.commit(transaction, commit_id)
+        texts = lsn.texts if isinstance(lsn, ReturningLsn) else []
+        values = (
+            table.decode_columns({name.encode(): text})[name]
+            for (table, name), text in zip(transaction.returned_columns, texts, strict=True)
+        )
+        return CommitResult(int(lsn), tuple(values))
+
     def commit_many(
         self, transactions: Iterable[Transaction], commit_ids: Iterable[Key] | None = None
     ) -> list[int]:
@@ -284,13 +296,18 @@ class Client:
         """Pins a state that reflects all that this session has seen, on a node not isolated."""
         return Snapshot(self._session)
 
-    def open_feed(self, cursor: int | str = "NOW") -> ChangeFeed:
+    def open_feed(
+        self, cursor: int | str = "NOW", tables: list[Selection] | None = None
+    ) -> ChangeFeed:
         """Returns the feed after `cursor`: an LSN, an earlier `ChangeFeed.cursor`, or `NOW`.
 
         `NOW` is the time of this call, which then needs a node that is not isolated. Later reads
         of this session reflect what the feed has delivered.
+
+        With `tables`, such as `[shipments, (events, "SP1/")]`, the node skips the changes of other
+        tables and key prefixes, and the transactions that have only those.
         """
-        return ChangeFeed(self._session, cursor)
+        return ChangeFeed(self._session, cursor, tables)
 
     def begin_import(self) -> Import:
         """Opens an import on the primary."""

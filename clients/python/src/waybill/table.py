@@ -15,6 +15,8 @@ T = TypeVar("T")
 Key = str | bytes
 """A key or a commit id. Text is encoded as UTF-8."""
 
+_DECODED_BATCH_LENGTH = 256
+
 
 def encode_key(key: Key) -> bytes:
     try:
@@ -75,7 +77,7 @@ class Table(Generic[T]):
         self._columns = {
             field.name: Column(field.name, annotations[field.name]) for field in fields
         }
-        self._required_names = [self._get_column(name).encoded_name for name in required_columns]
+        self._required_names = [self.get_column(name).encoded_name for name in required_columns]
         # Tuples, because the loops over them take most of the time of an import or a scan.
         columns = self._columns.items()
         self._encoders = [
@@ -104,11 +106,11 @@ class Table(Generic[T]):
 
     def encode_column_definition(self, name: str) -> list[bytes]:
         """Returns the arguments of `TABLE.ADDCOLUMN`."""
-        return [self.encoded_name, *self._get_column(name).encode_definition()]
+        return [self.encoded_name, *self.get_column(name).encode_definition()]
 
     def encode_value(self, name: str, value: Value) -> bytes:
         try:
-            return self._get_column(name).encode(value)
+            return self.get_column(name).encode(value)
         except TypeError:
             raise self._reject_value(name, value) from None
 
@@ -154,6 +156,36 @@ class Table(Generic[T]):
                 raise ColumnTypeError(f"cannot convert {location}: {error}") from None
         return Row(key, version, self._create_value(*values))
 
+    def list_encoded_columns(self) -> list[bytes]:
+        """Returns the names of the fields, in the order that `decode_tuples` expects."""
+        return [name for name, _, _ in self._decoders]
+
+    def decode_tuples(self, tuples: list[Any]) -> list[Row[T]]:
+        """Converts rows that are a key, a version and one value for each field."""
+        rows: list[Row[T]] = []
+        # Most loops over a column run in C. A batch stays in the CPU cache.
+        for start in range(0, len(tuples), _DECODED_BATCH_LENGTH):
+            batch = tuples[start : start + _DECODED_BATCH_LENGTH]
+            keys, versions, *columns = zip(*batch, strict=True)
+            try:
+                fields = [
+                    [None if text is None else decode(text) for text in texts]
+                    if is_optional
+                    else list(map(decode, texts))
+                    for (_, decode, is_optional), texts in zip(self._decoders, columns, strict=True)
+                ]
+            except (AttributeError, TypeError, ValueError):
+                # This raises the error that names the row and the column.
+                for key, version, *texts in batch:
+                    stored = dict(zip(self.list_encoded_columns(), texts, strict=True))
+                    self.decode_row((key, version, stored))
+                raise
+            if fields:
+                rows += map(Row, keys, versions, map(self._create_value, *fields))
+            else:
+                rows += map(Row, keys, versions, (self._create_value() for _ in batch))
+        return rows
+
     def decode_columns(self, columns: Mapping[bytes, bytes | None]) -> dict[str, Value | None]:
         """Converts those of `columns` that are fields. `None` is null."""
         values: dict[str, Value | None] = {}
@@ -173,7 +205,7 @@ class Table(Generic[T]):
             expected += ", which needs a datetime with a time zone"
         return TypeError(f"column {name} is {expected}, got {value!r:.60}")
 
-    def _get_column(self, name: str) -> Column:
+    def get_column(self, name: str) -> Column:
         if column := self._columns.get(name):
             return column
         raise ValueError(f"{self._row_type.__name__} has no field {name!r}")

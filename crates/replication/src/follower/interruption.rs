@@ -8,7 +8,8 @@
 //! | a diverged verdict | saves and removes its last frames, and reconnects |
 //! | a duplicate node id | takes a new one, and reconnects |
 //! | a foreign, forked or ahead verdict | halts, and keeps offering its position |
-//! | stored damage of the upstream | halts until it is restarted, so no re-seed hides the damage |
+//! | a damaged table file of the upstream | halts, keeps the copied files, and backs off until that is repaired |
+//! | other stored damage of the upstream | halts until it is restarted, so no re-seed hides the damage |
 
 use std::time::Duration;
 
@@ -66,7 +67,12 @@ impl Follower {
                     self.fail_seed();
                     (message, None)
                 }
-                CloseReason::StoredDamage(_) | CloseReason::DamagedSeedFile { .. } => {
+                CloseReason::DamagedSeedFile { .. } => {
+                    let message = describe(&reason);
+                    self.retry_seed_later(now);
+                    (message, Some(Unavailable::Corrupt))
+                }
+                CloseReason::StoredDamage(_) => {
                     self.has_seen_stored_damage = true;
                     (describe(&reason), Some(Unavailable::Corrupt))
                 }
@@ -80,9 +86,8 @@ impl Follower {
                     reason: error.to_string(),
                 };
                 let message = describe(&reason);
-                self.has_seen_stored_damage = true;
                 close_reason = Some(reason);
-                self.fail_seed();
+                self.retry_seed_later(now);
                 (message, Some(Unavailable::Corrupt))
             }
             Interruption::Seed(SeedFailure::Local(error)) => {
@@ -122,6 +127,13 @@ impl Follower {
         self.selector.record_failure(now);
         self.node.get_shared().set_awaited_members(awaited_members);
         self.record_error(message, halt);
+    }
+
+    /// Ends the seed, and leaves the upstream time to repair its file.
+    fn retry_seed_later(&mut self, now: Duration) {
+        let delay = self.take_seed_retry_delay();
+        self.selector.set_next_attempt_time(now + delay);
+        self.fail_seed();
     }
 
     /// Returns the pause after a failed attempt to seed, and doubles the next one.

@@ -159,7 +159,7 @@ impl NodeState {
             Contents::Switching(database_id) => self.switch_to_seed(database_id)?,
             Contents::Database(database_id) => self.open_database(database_id)?,
         }
-        directory::remove_seed_directories(&*self.file_system, &self.options.data_directory)?;
+        directory::remove_seed_log(&*self.file_system, &self.options.data_directory)?;
         directory::remove_repaired_end_file(&*self.file_system, &self.options.data_directory);
         self.update_shared(Shared::finish_recovery);
         Ok(())

@@ -330,9 +330,10 @@ impl Receiver {
         }
         node.accept_upstream(&self.address, (node_id, role, term), self.is_fetch)?;
         self.upstream = Some((node_id, role));
-        let is_seed_abandoned = !requires_seed && seed.take().is_some();
+        seed.take_if(|_| !requires_seed);
         node.update_shared(|shared| shared.accept_upstream(&self.address, requires_seed));
-        if is_seed_abandoned {
+        // An earlier process can have left files too.
+        if !requires_seed {
             remove_seed_directories(&*node.file_system, &node.options.data_directory)?;
         }
         tracing::info!(

@@ -20,7 +20,7 @@ use crate::lag::ClockOffset;
 use crate::protocol::{
     Action, Channel, CloseReason, DecodeError, Hello, MemberState, Message, Purpose,
 };
-use crate::seed::SeedSource;
+use crate::seed::{SeedSource, describe_stored_damage};
 use stream::Stream;
 
 /// An answer is withheld for up to this fraction of the follower's timeout while the node is about
@@ -121,7 +121,7 @@ impl Sender {
             Ok(step) => return step,
             Err(Failure::Close(reason)) => reason,
             Err(Failure::Storage(error)) if error.is_corruption() => {
-                let reason = CloseReason::StoredDamage(error.to_string());
+                let reason = describe_stored_damage(&error);
                 if let Some(database) = self.node.get_database() {
                     database.report_corruption(error);
                 }
