@@ -130,7 +130,7 @@ impl Settings {
             fault_count: 40,
             targets_transitions: false,
             has_old_disks: false,
-            has_latest_reads: seed % 3 == 0,
+            has_latest_reads: seed.is_multiple_of(3),
             targets_operands: false,
             has_indexes: false,
             prints_trace: false,
