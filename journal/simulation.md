@@ -124,12 +124,12 @@ All checks then apply as before: the history only grows, and all nodes converge 
 
 | Wait | Precondition | Asserted | Step | Limit per 100 seeds | Highest rate of a mode |
 |---|---|---|---|---|---|
-| `Voters` | The remaining voters form no quorum | No frame commits, or with k = 0 the primary's lag grows | `member remove --lost` | 60 | @Voters |
-| `Followers` | A primary that acknowledges alone has restarted or lost its quorum, and a follower is lost | The same | The same | 20 | @Followers |
-| `NewFollower` | With k = 0, the oldest followers are lost | No new follower streams | The same | 5 | @NewFollower |
-| `Majority` | Most synchronous voters are lost | No frame commits | `promote --accept-data-loss --without-majority` | 5 | @Majority |
-| `LastPrimary` | The disk on which a primary has acknowledged alone is lost, or from before its term | The same | The same | 20 | @LastPrimary |
-| `RepeatedOverride` | A node is in the term of a forced promotion that has no frame | The same, unless that promotion finishes | The same | 3 | @RepeatedOverride |
+| `Voters` | The remaining voters form no quorum | No frame commits, or with k = 0 the primary's lag grows | `member remove --lost` | 60 | 38 |
+| `Followers` | A primary that acknowledges alone has restarted or lost its quorum, and a follower is lost | The same | The same | 20 | 11 |
+| `NewFollower` | With k = 0, the oldest followers are lost | No new follower streams | The same | 5 | 1.3 |
+| `Majority` | Most synchronous voters are lost | No frame commits | `promote --accept-data-loss --without-majority` | 5 | 0.1 |
+| `LastPrimary` | The disk on which a primary has acknowledged alone is lost, or from before its term | The same | The same | 20 | 6, and 19 with k = 0 only |
+| `RepeatedOverride` | A node is in the term of a forced promotion that has no frame | The same, unless that promotion finishes | The same | 3 | 0.2 |
 
 The operator reads the reply to each declaration. It repeats one only to a node that has answered with an error or has restarted, and to none while the
 process that has committed it runs. The exception is a declared id that runs again from a snapshot: it can be enrolled and lost anew.

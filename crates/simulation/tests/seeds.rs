@@ -14,11 +14,11 @@ const THREAD_COUNT: usize = 2;
 /// waits needlessly. `journal/simulation.md` has the measured rates.
 const STEP_LIMITS: [(WaitKind, u64); 6] = [
     (WaitKind::Voters, 60),
-    (WaitKind::Followers, 50),
-    (WaitKind::NewFollower, 10),
+    (WaitKind::Followers, 20),
+    (WaitKind::NewFollower, 5),
     (WaitKind::Majority, 5),
-    (WaitKind::LastPrimary, 5),
-    (WaitKind::RepeatedOverride, 1),
+    (WaitKind::LastPrimary, 20),
+    (WaitKind::RepeatedOverride, 3),
 ];
 
 /// Asserts that `seeds` violate no check, and that each of `expected_events` occurs in them. A change
