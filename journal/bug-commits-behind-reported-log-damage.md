@@ -38,6 +38,6 @@ An independent tester (a model) saw a follower whose checkpoint kept failing win
 
 ## Cost
 
-Per damaged segment, writes pause for one checkpoint, and the imports that need it must run again. If the checkpoint cannot be written, writes time out, and `health` names the cause; the primary does not resign for that (`primary_that_cannot_checkpoint_past_log_damage_hands_over` is an expected failure). A crash before the checkpoint still halts the next start, as any damage in needed log does.
+Per damaged segment, writes pause for one checkpoint, and the imports that need it must run again. If the checkpoint cannot be written, writes time out, and `health` names the cause; a primary then resigns if other voters can commit (`primary_that_cannot_checkpoint_past_log_damage_hands_over`). A crash before the checkpoint still halts the next start, as any damage in needed log does.
 
 The node acts only on damage that it has found. The scrub reads the padding after the last frame, and the header of an empty last segment, only in the first pass after the next frame.

@@ -1,5 +1,6 @@
 # A voter that could not checkpoint past log damage blocked commits after another's restart
 
+- **Status:** a primary now resigns after an election timeout with log damage that no checkpoint has passed, so the expected failure below passes. A damaged voter also withholds its copy after it reconnects, which it did not.
 - **Found by:** an independent tester (a model). It came with [the fix for log damage](bug-commits-behind-reported-log-damage.md).
 - **Symptom:** with three voters and k = 1, one follower reported damage in its open segment, and its checkpoint kept failing. After a restart of the other follower, or a failover, no commit succeeded. `progress` named no node.
 - **Cause:** the frame that confirms a restarted process needs a confirmed follower, and the damaged one had stopped appending in order to withhold its acknowledgements.

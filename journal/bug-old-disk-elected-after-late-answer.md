@@ -20,7 +20,7 @@ In all three seeds, the deciding survey had no answer.
 - After a declaration, an election waits until each node that has called this one has answered once, or a call to it has failed.
 
 A node that is down or cut off from the old disk's start onwards [cannot be noticed](limit-rollback-without-followers.md).
-The expected failure is `declared_loss_elects_no_old_disk_while_all_later_voters_are_down`.
+With [one quorum function](one-quorum-protocol.md), such an election jumps, so it reuses no LSN (`declared_loss_while_all_later_voters_are_down_elects_an_old_disk_that_reuses_no_lsn`).
 
 ## Tests
 
