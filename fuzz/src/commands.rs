@@ -34,8 +34,9 @@ fn create_write(database: &Database, command: Command<'_>) -> Option<WriteReques
             part_index,
             operations,
         } => {
-            let part = ImportPart::encode(view.get_schema(), import_id, part_index, operations);
-            return part.ok().map(WriteRequest::AddImportPart);
+            let mut part = ImportPart::encode(view.get_schema(), import_id, part_index, operations).ok()?;
+            database.prefetch_part(&mut part);
+            return Some(WriteRequest::AddImportPart(part));
         }
         Command::Read { mut queries, .. } => {
             while !queries.is_empty() && queries.take_query().is_ok() {}

@@ -33,6 +33,8 @@ pub enum Change {
     },
     /// As `Put`, but an existing row stays as it is, with its version.
     PutIfAbsent { table: String, row: Row },
+    /// Sets those columns of `row` that are null, and its version. Creates an absent row.
+    Fill { table: String, row: Row },
     /// Deletes a row, which may be absent.
     Delete { table: String, key: Bytes },
     /// Deletes the rows with `from <= key < before`.
@@ -76,6 +78,7 @@ impl Change {
             Self::Put { table, .. }
             | Self::Merge { table, .. }
             | Self::PutIfAbsent { table, .. }
+            | Self::Fill { table, .. }
             | Self::Delete { table, .. }
             | Self::DeleteRange { table, .. }
             | Self::AddColumn { table, .. }
@@ -323,6 +326,10 @@ fn decode_change(decoder: &mut Decoder) -> Result<Change> {
             row: Row::decode_fields(decoder)?,
         },
         (b"put_if_absent", 5) => Change::PutIfAbsent {
+            table,
+            row: Row::decode_fields(decoder)?,
+        },
+        (b"fill", 5) => Change::Fill {
             table,
             row: Row::decode_fields(decoder)?,
         },

@@ -99,6 +99,28 @@ impl Import {
         self.send_full_part().await
     }
 
+    /// As [`Transaction::fill`], on the row as it is when the import commits.
+    pub async fn fill(
+        &mut self,
+        table: &str,
+        key: impl AsRef<[u8]>,
+        columns: &Columns<'_>,
+    ) -> Result<()> {
+        self.part.fill(table, key, columns);
+        self.send_full_part().await
+    }
+
+    /// Creates a row. The commit conflicts if the row exists when it is sent, or is written before then.
+    pub async fn insert(
+        &mut self,
+        table: &str,
+        key: impl AsRef<[u8]>,
+        columns: &Columns<'_>,
+    ) -> Result<()> {
+        self.part.insert(table, key, columns);
+        self.send_full_part().await
+    }
+
     /// Creates a row unless it exists when the import commits.
     pub async fn put_if_absent(
         &mut self,

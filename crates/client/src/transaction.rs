@@ -78,6 +78,11 @@ impl Transaction {
             .add_null_columns(null_columns)
     }
 
+    /// Sets those of `columns` that are null. Creates an absent row.
+    pub fn fill(&mut self, table: &str, key: impl AsRef<[u8]>, columns: &Columns) -> &mut Self {
+        self.add_operation("FILL", table, key).add_columns(columns)
+    }
+
     /// Creates a row. Does nothing if it exists.
     pub fn put_if_absent(
         &mut self,

@@ -55,6 +55,13 @@ pub enum Change<'a> {
         version: Lsn,
         row: &'a [u8],
     },
+    /// Sets those columns of `row` that are null, and creates an absent row.
+    Fill {
+        table: &'a Table,
+        key: &'a [u8],
+        version: Lsn,
+        row: &'a [u8],
+    },
     Delete {
         table: &'a Table,
         key: &'a [u8],
@@ -447,6 +454,12 @@ fn decode_row_change<'a>(
                 .ok()
                 .filter(|operand| operand.is_valid(column_count))?;
             match operand.get_parts() {
+                _ if let Operand::Fill { fill: row } = operand => Some(Change::Fill {
+                    table,
+                    key,
+                    version,
+                    row,
+                }),
                 (None, Some(patch)) => Some(Change::Merge {
                     table,
                     key,

@@ -11,7 +11,7 @@ use crate::format::Decoder;
 use crate::format::operand::Operand;
 use crate::format::patch::{decode_patch, is_valid_patch};
 use crate::format::row::{TRAILER_INDEX, Value, take_column};
-use crate::format::trailer::is_valid_trailer;
+use crate::format::trailer::{is_valid_trailer, split_trailer};
 
 /// Returns a validator for each table of `catalog`, which must be that of the checkpoint.
 pub(crate) fn create_row_validators(
@@ -68,7 +68,10 @@ impl ValueValidator for RowValidator {
             EntryValue::Put(row) => self.is_valid_row(row),
             EntryValue::Merge(operand) => Operand::decode(operand).is_ok_and(|operand| {
                 let (row, patch) = operand.get_parts();
+                let fill = operand.get_fill();
                 row.is_none_or(|row| self.is_valid_row(row))
+                    && self.is_valid_row(fill)
+                    && split_trailer(fill).0.len() == fill.len()
                     && patch.is_none_or(|patch| self.is_valid_patch(patch))
             }),
             EntryValue::Delete => true,
@@ -90,7 +93,7 @@ mod tests {
 
         #[test]
         fn accepted_operands_fold_into_accepted_values(
-            kind in 0..6_u8,
+            kind in 0..8_u8,
             fields in vec(0..8_u8, 0..6),
             row in vec(0..4_u8, 0..5),
         ) {

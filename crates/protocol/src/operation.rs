@@ -32,6 +32,8 @@ pub enum RowAction<'a> {
     Update(Assignments<'a>),
     /// Sets columns; creates the row if it is absent.
     Merge(Assignments<'a>),
+    /// Sets those of the columns that are null; creates the row if it is absent.
+    Fill(Arguments<'a>),
     /// Adds a delta to the named column.
     Increment(&'a [u8], &'a [u8]),
     /// Deletes the row.
@@ -133,6 +135,7 @@ enum ActionKind {
     Insert,
     Update,
     Merge,
+    Fill,
     PutIfAbsent,
     Increment,
     Delete,
@@ -166,6 +169,7 @@ impl<'a> Arguments<'a> {
             b"INSERT" => ActionKind::Insert,
             b"UPDATE" => ActionKind::Update,
             b"MERGE" => ActionKind::Merge,
+            b"FILL" => ActionKind::Fill,
             b"PUTIFABSENT" => ActionKind::PutIfAbsent,
             b"INCR" => ActionKind::Increment,
             b"DELETE" => ActionKind::Delete,
@@ -213,6 +217,7 @@ impl<'a> Arguments<'a> {
             ActionKind::Insert => RowAction::Insert(self.take_pairs()?),
             ActionKind::Update => RowAction::Update(self.take_assignments()?),
             ActionKind::Merge => RowAction::Merge(self.take_assignments()?),
+            ActionKind::Fill => RowAction::Fill(self.take_pairs()?),
             ActionKind::PutIfAbsent => RowAction::PutIfAbsent(self.take_pairs()?),
             ActionKind::Increment => {
                 RowAction::Increment(self.take_bytes("column")?, self.take_bytes("delta")?)
@@ -297,7 +302,7 @@ impl<'a> Arguments<'a> {
 #[cold]
 fn reject_operation(keyword: &Keyword<'_>, index: usize) -> Error {
     let error = keyword.reject(
-        "PUT, INSERT, PUTIFABSENT, UPDATE, MERGE, INCR, DELETE, DELETERANGE, CHECK, CHECKCOLUMNS, \
+        "PUT, INSERT, PUTIFABSENT, UPDATE, MERGE, FILL, INCR, DELETE, DELETERANGE, CHECK, CHECKCOLUMNS, \
          REQUIRE, IF or RETURN",
     );
     let hint = match index {

@@ -64,9 +64,7 @@ class PutIfAbsent(_WholeRow):
 
 
 @dataclass(slots=True)
-class Merge:
-    """Sets `columns`, where `None` is null, and keeps the others. Creates an absent row."""
-
+class _SomeColumns:
     table: str
     key: bytes
     version: int
@@ -76,6 +74,18 @@ class Merge:
         """Returns the columns that are fields of `table`, with their types."""
         _check_table(self.table, table)
         return table.decode_columns(self.columns)
+
+
+class Merge(_SomeColumns):
+    """Sets `columns`, where `None` is null, and keeps the others. Creates an absent row."""
+
+    __slots__ = ()
+
+
+class Fill(_SomeColumns):
+    """Sets those of `columns` that are null, and the version. Creates an absent row."""
+
+    __slots__ = ()
 
 
 @dataclass(slots=True)
@@ -145,7 +155,7 @@ class DropTable:
     table: str
 
 
-RowChange = Put | PutIfAbsent | Merge | Delete
+RowChange = Put | PutIfAbsent | Merge | Fill | Delete
 SchemaChange = CreateTable | AddColumn | RenameColumn | DropColumn | DropTable
 Change = RowChange | DeleteRange | Expire | SchemaChange
 """One effect of a transaction. Applying the changes in order reproduces the database."""
@@ -173,6 +183,8 @@ def _decode_change(kind: bytes, encoded_table: bytes, *fields: Any) -> Change:
             return PutIfAbsent(table, *fields)
         case b"merge":
             return Merge(table, *fields)
+        case b"fill":
+            return Fill(table, *fields)
         case b"delete":
             return Delete(table, *fields)
         case b"delete_range":

@@ -71,6 +71,18 @@ class Import:
         self._part.merge(table, key, **columns)
         self._send_full_part(start)
 
+    def fill(self, table: Table[Any], key: Key, /, **columns: Value) -> None:
+        """Sets those of `columns` that are null when the import commits. Creates an absent row."""
+        start = len(self._part.arguments)
+        self._part.fill(table, key, **columns)
+        self._send_full_part(start)
+
+    def insert(self, table: Table[T], key: Key, row: T) -> None:
+        """Creates a row. The commit conflicts if it exists, or is written before then."""
+        start = len(self._part.arguments)
+        self._part.insert(table, key, row)
+        self._send_full_part(start)
+
     def put_if_absent(self, table: Table[T], key: Key, row: T) -> None:
         """Creates a row unless it exists when the import commits."""
         start = len(self._part.arguments)

@@ -62,6 +62,10 @@ class Transaction:
         """As `update`, but creates an absent row."""
         return self._add_operation(b"MERGE", table, key, _encode_assignments(table, columns))
 
+    def fill(self, table: Table[Any], key: Key, /, **columns: Value) -> Transaction:
+        """Sets those of `columns` that are null. Creates an absent row."""
+        return self._add_operation(b"FILL", table, key, table.encode_columns(columns.items()))
+
     def increment(
         self, table: Table[Any], key: Key, column: str, delta: int | Decimal = 1
     ) -> Transaction:

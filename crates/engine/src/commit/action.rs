@@ -6,7 +6,7 @@ use waybill_protocol::{
 
 use super::Span;
 use super::batch::RowDemand;
-use super::columns::{encode_patch, encode_row};
+use super::columns::{encode_partial_row, encode_patch, encode_row};
 use crate::catalog::{ColumnId, Table};
 use crate::format::row::{Value, append_column};
 
@@ -19,6 +19,7 @@ pub(super) enum BoundAction {
     PutIfAbsent(Span),
     Update(Span),
     Merge(Span),
+    Fill(Span),
     Increment {
         column_index: usize,
         delta: i64,
@@ -51,6 +52,7 @@ impl BoundAction {
                 | Self::PutIfAbsent(_)
                 | Self::Update(_)
                 | Self::Merge(_)
+                | Self::Fill(_)
                 | Self::Increment { .. }
                 | Self::Delete
         )
@@ -67,6 +69,7 @@ impl BoundAction {
             Self::Insert(_) | Self::PutIfAbsent(_) | Self::Check(_) => RowDemand::Version,
             Self::Update(_)
             | Self::Merge(_)
+            | Self::Fill(_)
             | Self::Increment { .. }
             | Self::Require { .. }
             | Self::If { .. }
@@ -103,6 +106,10 @@ pub(super) fn bind_action(
         RowAction::Merge(assignments) => {
             encode_patch(table, assignments, arena)?;
             BoundAction::Merge(get_span(arena))
+        }
+        RowAction::Fill(pairs) => {
+            encode_partial_row(table, pairs, arena)?;
+            BoundAction::Fill(get_span(arena))
         }
         RowAction::Increment(name, delta) => {
             let (column_index, column) = table.find_column(name, 0)?;

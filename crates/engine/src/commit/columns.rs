@@ -32,10 +32,26 @@ fn bind_row(
     output: &mut Vec<u8>,
 ) -> Result<(), Error> {
     let start = output.len();
-    bind_columns(table, pairs, [], measure_value, |(index, value)| {
-        append_column(output, index, value.expect("no column is null"))
+    bind_columns(table, pairs, [], measure_value, |column| {
+        append_non_null(output, column)
     })?;
     check_required_columns(table, decode_row(&output[start..]).map(|column| column.0))
+}
+
+/// As [`encode_row`], for columns that are added to a row, and so need not include the required ones.
+pub fn encode_partial_row(
+    table: &Table,
+    pairs: Arguments<'_>,
+    output: &mut Vec<u8>,
+) -> Result<(), Error> {
+    bind_columns(table, pairs, [], get_value_bytes, |column| {
+        append_non_null(output, column)
+    })
+}
+
+#[inline]
+fn append_non_null(row: &mut Vec<u8>, (id, value): Assignment<'_>) {
+    append_column(row, id, value.expect("no column is null"));
 }
 
 /// Checks that `ids`, which ascend, include each required column of `table`.

@@ -362,6 +362,19 @@ impl Executor {
                 let (_, base) = self.load_row(context, slot, row_index)?.unwrap_or_default();
                 self.update_row(table, row_index, base, decode_patch(patch.get_bytes(arena)))?;
             }
+            BoundAction::Fill(fill) => {
+                let (_, base) = self.load_row(context, slot, row_index)?.unwrap_or_default();
+                let mut old_ids = decode_row(base.get_bytes(&self.values))
+                    .map(|column| column.0)
+                    .peekable();
+                let columns = decode_row(fill.get_bytes(arena)).filter(|&(id, _)| {
+                    while old_ids.next_if(|&old_id| old_id < id).is_some() {}
+                    old_ids.peek() != Some(&id)
+                });
+                let patch = Vec::from_iter(columns.map(|(id, value)| (id, Some(value))));
+                drop(old_ids);
+                self.update_row(table, row_index, base, patch)?;
+            }
             BoundAction::Increment {
                 column_index,
                 delta,

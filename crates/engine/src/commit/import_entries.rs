@@ -12,6 +12,7 @@ use crate::format::Decoder;
 use crate::format::operand::Operand;
 use crate::format::patch::decode_patch;
 use crate::format::record::Record;
+use crate::format::row::decode_row;
 use crate::index::{Index, IndexEntry};
 
 const VALID_RECORD_REASON: &str = "the part was encoded by this process";
@@ -58,6 +59,17 @@ fn encode_entry<'a>(
         EntryValue::Merge(operand) => match Operand::decode(operand).expect(VALID_RECORD_REASON) {
             Operand::PutIfAbsent { row } => index.encode_entry(key, row, buffer)?,
             Operand::SetColumns { patch } => encode_patched_entry(index, key, patch, buffer)?,
+            Operand::Fill { fill } => {
+                if index.column_ids.len() > 1
+                    && decode_row(fill).any(|(id, _)| index.column_ids.contains(&id))
+                {
+                    return Err(Error::invalid(format_args!(
+                        "FILL in an import cannot set a column of the composite index {}, because it does not read the row",
+                        index.name
+                    )));
+                }
+                index.encode_entry(key, fill, buffer)?
+            }
             operand => unreachable!("an import has no {operand:?}"),
         },
     };

@@ -8,15 +8,20 @@ use waybill_protocol::{Arguments, Error, ErrorCode, LogMode, Operation, RowActio
 use waybill_store::{EntryValue, TableId};
 use waybill_wal::{BatchBuilder, Lsn};
 
-use super::columns::{check_required_columns, encode_imported_row, encode_patch};
+use super::columns::{
+    check_required_columns, encode_imported_row, encode_partial_row, encode_patch,
+};
 use super::completion::OutcomeSender;
 use super::import_entries::encode_imported_entries;
+use super::import_inserts::{InsertGuards, PartInserts};
+use super::recent_writes::RecentWrites;
 use super::{Completion, Outcome, SequencerInput};
-use crate::catalog::{Catalog, Table};
+use crate::catalog::{Catalog, ColumnId, Table};
 use crate::format::operand::Operand;
 use crate::format::patch::decode_patch;
 use crate::format::payload::{ChainSummary, MAX_IMPORT_CHUNK_BYTES, Payload};
 use crate::format::record::Record;
+use crate::format::row::decode_row;
 use crate::pipeline::LOG_OFFSET_TOLERANCE_BYTES;
 use crate::replay::MAX_STAGING_BACKLOG_BYTES;
 
@@ -46,6 +51,7 @@ pub struct ImportPart {
     entries_version: Lsn,
     tables: BTreeSet<TableId>,
     tables_with_operands: BTreeSet<TableId>,
+    pub(crate) inserts: PartInserts,
 }
 
 impl ImportPart {
@@ -59,7 +65,7 @@ impl ImportPart {
         let fingerprint = operations.get_fingerprint();
         let (mut records, mut row, mut row_count, mut tables) =
             (Vec::new(), Vec::new(), 0, BTreeSet::new());
-        let mut tables_with_operands = BTreeSet::new();
+        let (mut tables_with_operands, mut inserts) = (BTreeSet::new(), PartInserts::default());
         while !operations.is_empty() {
             let Operation {
                 table: table_name,
@@ -68,6 +74,7 @@ impl ImportPart {
             } = operations.take_operation(row_count)?;
             let encode_record = || -> Result<TableId, Error> {
                 let table = catalog.find_table(table_name)?;
+                inserts.add_operation(table.id, key, &action);
                 row.clear();
                 let value = encode_imported_value(table, action, &mut row)?;
                 if value.is_operand() && tables_with_operands.insert(table.id) {
@@ -94,6 +101,7 @@ impl ImportPart {
             records,
             tables,
             tables_with_operands,
+            inserts,
         };
         part.update_index_entries(catalog).map(|()| part)
     }
@@ -112,9 +120,14 @@ impl ImportPart {
         Ok(())
     }
 
+    /// Returns whether the part needs [`Database::prefetch_part`](crate::Database::prefetch_part).
+    pub fn has_inserts(&self) -> bool {
+        !self.inserts.is_empty()
+    }
+
     /// Returns the memory that the part occupies.
-    pub(super) fn get_size_bytes(&self) -> usize {
-        self.records.capacity()
+    pub fn get_size_bytes(&self) -> usize {
+        self.records.capacity() + self.inserts.get_size_bytes()
     }
 }
 
@@ -134,7 +147,7 @@ fn encode_imported_value<'a>(
     buffer: &'a mut Vec<u8>,
 ) -> Result<EntryValue<&'a [u8]>, Error> {
     Ok(match action {
-        RowAction::Put(pairs) => {
+        RowAction::Put(pairs) | RowAction::Insert(pairs) => {
             encode_imported_row(table, pairs, buffer)?;
             EntryValue::Put(buffer)
         }
@@ -144,32 +157,49 @@ fn encode_imported_value<'a>(
             EntryValue::Merge(buffer)
         }
         RowAction::Merge(assignments) => {
-            // The row is not read, so only this bounds how far it can grow.
-            if let Some(length) = (assignments.pairs.clone().map(<[u8]>::len))
-                .find(|&length| length > MAX_MERGED_VALUE_BYTES)
-            {
-                return Err(Error::invalid(format_args!(
-                    "a value has {length} bytes, the limit for MERGE in an import is {MAX_MERGED_VALUE_BYTES}; use PUT, or MERGE in a commit"
-                )));
-            }
+            check_merged_lengths(assignments.pairs.clone(), "MERGE")?;
             Operand::SetColumns { patch: &[] }.encode(buffer);
             let start = buffer.len();
             encode_patch(table, assignments, buffer)?;
-            let ids = decode_patch(&buffer[start..]).map(|assignment| assignment.0);
-            check_required_columns(table, ids).map_err(|error| {
-                Error::invalid(format_args!(
-                    "{} in a new row; an import does not read the row, so it must set that column",
-                    error.message
-                ))
-            })?;
+            check_merged_ids(table, decode_patch(&buffer[start..]).map(|column| column.0))?;
+            EntryValue::Merge(buffer)
+        }
+        RowAction::Fill(pairs) => {
+            check_merged_lengths(pairs.clone(), "FILL")?;
+            Operand::Fill { fill: &[] }.encode(buffer);
+            let start = buffer.len();
+            encode_partial_row(table, pairs, buffer)?;
+            check_merged_ids(table, decode_row(&buffer[start..]).map(|column| column.0))?;
             EntryValue::Merge(buffer)
         }
         RowAction::Delete => EntryValue::Delete,
         _ => {
             return Err(Error::invalid(
-                "an import allows only PUT, PUTIFABSENT, MERGE and DELETE",
+                "an import allows only PUT, PUTIFABSENT, INSERT, MERGE, FILL and DELETE",
             ));
         }
+    })
+}
+
+/// The row is not read, so only this bounds how far it can grow.
+fn check_merged_lengths(pairs: Arguments<'_>, keyword: &str) -> Result<(), Error> {
+    match pairs
+        .map(<[u8]>::len)
+        .find(|&length| length > MAX_MERGED_VALUE_BYTES)
+    {
+        Some(length) => Err(Error::invalid(format_args!(
+            "a value has {length} bytes, the limit for {keyword} in an import is {MAX_MERGED_VALUE_BYTES}; use PUT, or {keyword} in a commit"
+        ))),
+        None => Ok(()),
+    }
+}
+
+fn check_merged_ids(table: &Table, ids: impl Iterator<Item = ColumnId>) -> Result<(), Error> {
+    check_required_columns(table, ids).map_err(|error| {
+        Error::invalid(format_args!(
+            "{} in a new row; an import does not read the row, so it must set that column",
+            error.message
+        ))
     })
 }
 
@@ -198,6 +228,7 @@ struct QueuedPart {
 #[derive(Default)]
 pub struct OpenImports {
     imports: BTreeMap<u64, OpenImport>,
+    pub(super) insert_guards: InsertGuards,
     queue: VecDeque<QueuedPart>,
     /// The LSN and length of each import frame that is not yet applied.
     window: VecDeque<(Lsn, usize)>,
@@ -271,9 +302,11 @@ impl OpenImports {
     pub fn accept_part(
         &mut self,
         part: &mut ImportPart,
-        catalog: &Catalog,
-        now: Duration,
+        (catalog, recent_writes): (&Catalog, &RecentWrites),
+        input: &SequencerInput<'_>,
     ) -> Result<(), Error> {
+        // The pin of the lookups must not wait in the queue.
+        let (inserts, now) = (std::mem::take(&mut part.inserts), input.now);
         let ImportPart {
             import_id,
             part_index,
@@ -335,6 +368,13 @@ impl OpenImports {
                     );
                     return Err(Error::new(ErrorCode::TryAgain, message));
                 }
+                let memory_limit_bytes = input.options.memory_limit_bytes;
+                (self.insert_guards).add_part(
+                    import_id,
+                    &inserts,
+                    recent_writes,
+                    memory_limit_bytes,
+                )?;
                 import.part_fingerprints.push(part.fingerprint);
                 import
                     .tables_with_operands
@@ -447,6 +487,7 @@ impl OpenImports {
     /// Closes an import whose commit frame was logged.
     pub fn finish(&mut self, import_id: u64) {
         self.imports.remove(&import_id);
+        self.insert_guards.finish_import(import_id);
     }
 
     pub fn abort(&mut self, builder: &mut BatchBuilder, import_id: u64) -> Result<Outcome, Error> {
@@ -516,6 +557,7 @@ impl OpenImports {
     ) {
         for (import_id, _) in self.imports.extract_if(.., |_, import| predicate(import)) {
             Payload::ImportAbort { import_id }.append_to(builder);
+            self.insert_guards.abort_import(import_id);
             tracing::info!(import_id, reason, "import aborted");
         }
     }

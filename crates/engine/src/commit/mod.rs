@@ -13,6 +13,7 @@ mod completion;
 mod conflicts;
 mod executor;
 mod import_entries;
+mod import_inserts;
 mod imports;
 mod index_work;
 mod prefetch;

@@ -50,6 +50,7 @@ impl CommitBatch {
             BoundAction::Put(row)
             | BoundAction::Insert(row)
             | BoundAction::PutIfAbsent(row)
+            | BoundAction::Fill(row)
             | BoundAction::Require { operand: row, .. }
             | BoundAction::If { operand: row, .. } => {
                 let columns = decode_row(row.get_bytes(&self.arena));

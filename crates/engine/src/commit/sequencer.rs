@@ -359,7 +359,7 @@ impl Sequencer {
             WriteRequest::AddImportPart(mut part) => {
                 match input.check_disk_space().and_then(|()| {
                     self.imports
-                        .accept_part(&mut part, &self.catalog, input.now)
+                        .accept_part(&mut part, (&self.catalog, &self.recent_writes), input)
                 }) {
                     Ok(()) => {
                         self.imports.queue_part(part, sender);
@@ -525,6 +525,7 @@ impl Sequencer {
             self.imports
                 .check_complete(import_id, part_count, input.now)
                 .map_err(|error| error.at_operation(0))?;
+            (self.imports.insert_guards).check_import(import_id, &self.catalog)?;
             let staged = input.import_stager.find_staged_import(import_id);
             let (summary, view) = staged.expect("the commit has waited for the staging");
             (header.import, import) = (Some(summary), Some(view));
@@ -560,6 +561,14 @@ impl Sequencer {
         if let Some((summary, view)) = header.import.zip(import) {
             self.imports.finish(summary.first_lsn);
             self.recent_writes.record_import(view, commit_lsn);
+        }
+        if self.imports.insert_guards.has_keys() {
+            let slots = &batch.rows[transaction.rows.clone()];
+            let rows = self.executor.iter_written_rows(slots, &batch.arena);
+            for slot in rows.filter_map(|(index, row)| row.and(Some(&slots[index]))) {
+                (self.imports.insert_guards)
+                    .record_write(slot.table, slot.key.get_bytes(&batch.arena));
+            }
         }
         self.executor.record_effects(
             batch,

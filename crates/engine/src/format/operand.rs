@@ -6,11 +6,18 @@
 //! | 2 | patch | Sets columns, and creates the row if it is absent |
 //! | 3 | row | Creates the row if it is absent |
 //! | 4 | length and row, patch | Kind 3 and then kind 2. Only the store holds this kind |
+//! | 5 | row | Sets those of its columns that are null, and creates the row if it is absent |
+//! | 6 | length and row, length and row, patch | Kinds 3, 5 and 2, in that order. Only the store holds this kind |
+
+use std::borrow::Cow;
 
 use waybill_store::{MergeOperator, MergeOutcome};
 use waybill_wal::Lsn;
 
-use super::patch::{append_assignment, combine_patches, decode_patch, is_valid_patch, patch_row};
+use super::patch::{
+    append_assignment, combine_patches, decode_patch, fill_patch, fill_row, is_valid_patch,
+    patch_row,
+};
 use super::row::{decode_column, is_valid_row, measure_first_column};
 use super::trailer::{Lineage, append_patched_trailer, append_unknown_trailer, split_trailer};
 use super::{Decoder, FormatError, append_bytes, append_varint};
@@ -19,6 +26,8 @@ const CUMULATIVE: u8 = 1;
 const SET_COLUMNS: u8 = 2;
 const PUT_IF_ABSENT: u8 = 3;
 const PUT_IF_ABSENT_AND_SET_COLUMNS: u8 = 4;
+const FILL: u8 = 5;
+const COMBINED: u8 = 6;
 
 /// A patch costs its readers a second lookup, so it must save at least this much.
 const MIN_SAVED_BYTES: usize = 64;
@@ -28,10 +37,28 @@ const PATCH_BYTES_PER_RENEWED_BYTE: usize = 2;
 /// A decoded operand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operand<'a> {
-    Cumulative { base_version: Lsn, patch: &'a [u8] },
-    SetColumns { patch: &'a [u8] },
-    PutIfAbsent { row: &'a [u8] },
-    PutIfAbsentAndSetColumns { row: &'a [u8], patch: &'a [u8] },
+    Cumulative {
+        base_version: Lsn,
+        patch: &'a [u8],
+    },
+    SetColumns {
+        patch: &'a [u8],
+    },
+    PutIfAbsent {
+        row: &'a [u8],
+    },
+    PutIfAbsentAndSetColumns {
+        row: &'a [u8],
+        patch: &'a [u8],
+    },
+    Fill {
+        fill: &'a [u8],
+    },
+    Combined {
+        row: &'a [u8],
+        fill: &'a [u8],
+        patch: &'a [u8],
+    },
 }
 
 impl<'a> Operand<'a> {
@@ -60,6 +87,16 @@ impl<'a> Operand<'a> {
                 append_bytes(output, row);
                 patch
             }
+            Self::Fill { fill } => {
+                output.push(FILL);
+                fill
+            }
+            Self::Combined { row, fill, patch } => {
+                output.push(COMBINED);
+                append_bytes(output, row);
+                append_bytes(output, fill);
+                patch
+            }
         };
         output.extend_from_slice(last_field);
     }
@@ -78,6 +115,12 @@ impl<'a> Operand<'a> {
                 row: decoder.take_bytes()?,
                 patch: decoder.0,
             },
+            FILL => Self::Fill { fill: decoder.0 },
+            COMBINED => Self::Combined {
+                row: decoder.take_bytes()?,
+                fill: decoder.take_bytes()?,
+                patch: decoder.0,
+            },
             kind => {
                 return Err(FormatError::invalid(format_args!(
                     "unknown operand kind {kind}"
@@ -86,13 +129,25 @@ impl<'a> Operand<'a> {
         })
     }
 
-    /// Returns the row that replaces an absent one, and the patch that is applied then.
+    /// Returns the row that replaces an absent one, and the patch that is applied last.
     #[inline]
     pub fn get_parts(self) -> (Option<&'a [u8]>, Option<&'a [u8]>) {
         match self {
             Self::Cumulative { patch, .. } | Self::SetColumns { patch } => (None, Some(patch)),
             Self::PutIfAbsent { row } => (Some(row), None),
-            Self::PutIfAbsentAndSetColumns { row, patch } => (Some(row), Some(patch)),
+            Self::PutIfAbsentAndSetColumns { row, patch } | Self::Combined { row, patch, .. } => {
+                (Some(row), Some(patch))
+            }
+            Self::Fill { .. } => (None, Some(&[])),
+        }
+    }
+
+    /// Returns the row whose columns replace null ones, between the two [parts](Self::get_parts).
+    #[inline]
+    pub fn get_fill(self) -> &'a [u8] {
+        match self {
+            Self::Fill { fill } | Self::Combined { fill, .. } => fill,
+            _ => &[],
         }
     }
 
@@ -100,6 +155,7 @@ impl<'a> Operand<'a> {
     pub fn is_valid(self, column_count: usize) -> bool {
         let (row, patch) = self.get_parts();
         row.is_none_or(|row| is_valid_row(row, column_count))
+            && is_valid_row(self.get_fill(), column_count)
             && patch.is_none_or(|patch| is_valid_patch(patch, column_count))
     }
 }
@@ -191,7 +247,11 @@ impl MergeOperator for RowMerger {
             return MergeOutcome::Unchanged;
         }
         let (columns, _) = split_trailer(row.or(default_row).unwrap_or_default());
-        patch_row(columns, decode_patch(patch.unwrap_or_default()), output);
+        let assignments = decode_patch(patch.unwrap_or_default());
+        match operand.get_fill() {
+            [] => patch_row(columns, assignments, output),
+            fill => patch_row(&fill_row(columns, fill), assignments, output),
+        }
         match operand {
             Operand::Cumulative {
                 base_version,
@@ -203,7 +263,8 @@ impl MergeOperator for RowMerger {
     }
 
     fn combine(&self, older: &[u8], newer: &[u8], output: &mut Vec<u8>) -> MergeOutcome {
-        let newer_patch = match decode_stored(newer) {
+        let (older_operand, newer_operand) = (decode_stored(older), decode_stored(newer));
+        match newer_operand {
             // The row exists after any operand.
             Operand::PutIfAbsent { .. } => return MergeOutcome::Unchanged,
             // Its base is a whole row, so the older operand follows the base too.
@@ -211,16 +272,30 @@ impl MergeOperator for RowMerger {
                 output.extend_from_slice(newer);
                 return MergeOutcome::Merged;
             }
-            Operand::SetColumns { patch } | Operand::PutIfAbsentAndSetColumns { patch, .. } => {
-                patch
-            }
-        };
-        let (default_row, older_patch) = decode_stored(older).get_parts();
-        match default_row {
-            Some(row) => Operand::PutIfAbsentAndSetColumns { row, patch: &[] }.encode(output),
-            None => Operand::SetColumns { patch: &[] }.encode(output),
+            _ => {}
         }
-        combine_patches(older_patch.unwrap_or_default(), newer_patch, output);
+        let (default_row, older_patch) = older_operand.get_parts();
+        let mut older_patch = Cow::Borrowed(older_patch.unwrap_or_default());
+        let mut fill = Cow::Borrowed(older_operand.get_fill());
+        if let newer_fill @ [_, ..] = newer_operand.get_fill() {
+            older_patch = fill_patch(&older_patch, newer_fill).into();
+            fill = fill_row(&fill, newer_fill).into();
+        }
+        match (default_row, &*fill) {
+            (Some(row), []) => Operand::PutIfAbsentAndSetColumns { row, patch: &[] },
+            (None, []) => Operand::SetColumns { patch: &[] },
+            (row, fill) => Operand::Combined {
+                row: row.unwrap_or_default(),
+                fill,
+                patch: &[],
+            },
+        }
+        .encode(output);
+        combine_patches(
+            &older_patch,
+            newer_operand.get_parts().1.unwrap_or_default(),
+            output,
+        );
         MergeOutcome::Merged
     }
 
@@ -241,7 +316,7 @@ mod tests {
     use waybill_store::{EntryValue, FoldedEntry};
 
     use super::*;
-    use crate::format::row::Value;
+    use crate::format::row::{Value, append_column, decode_row};
 
     type Entry = (Lsn, EntryValue<Vec<u8>>);
 
@@ -266,7 +341,7 @@ mod tests {
     proptest! {
         #[test]
         fn any_grouping_of_a_history_folds_to_its_row(
-            writes in vec((0..12, btree_map(0..8usize, prop::option::of(0..100usize), 0..4)), 1..30),
+            writes in vec((0..15, btree_map(0..8usize, prop::option::of(0..100usize), 0..4)), 1..30),
             group_length in 1..6usize,
         ) {
             let mut entries: Vec<Entry> = vec![(0, EntryValue::Delete)];
@@ -285,6 +360,13 @@ mod tests {
                 (value, expected) = match (kind, old_row) {
                     (0, _) => (EntryValue::Delete, None),
                     (1, _) => (encode(Operand::SetColumns { patch: &patch }), Some((version, patched))),
+                    (12.., _) => {
+                        let old_row = expected.unwrap_or_default().1;
+                        let columns = BTreeMap::from_iter(decode_row(&row).chain(decode_row(&old_row)));
+                        let mut filled = Vec::new();
+                        columns.into_iter().for_each(|(id, value)| append_column(&mut filled, id, value));
+                        (encode(Operand::Fill { fill: &row }), Some((version, filled)))
+                    }
                     (2 | 3, _) => (encode(Operand::PutIfAbsent { row: &row }), expected.or(Some((version, row)))),
                     (_, EntryValue::Put(old_row)) if encode_update(old_version, split_trailer(&old_row), &patched, &mut operand, &mut stored) => {
                         let base = entries[RowMerger.get_base_version(&operand).unwrap() as usize].clone();

@@ -176,8 +176,10 @@ impl Primary {
                 part_index,
                 operations,
             } => {
-                return ImportPart::encode(view.get_schema(), import_id, part_index, operations)
-                    .map(WriteRequest::AddImportPart);
+                let mut part =
+                    ImportPart::encode(view.get_schema(), import_id, part_index, operations)?;
+                self.database.prefetch_part(&mut part);
+                return Ok(WriteRequest::AddImportPart(part));
             }
             command => panic!("{command:?} is not a write"),
         }

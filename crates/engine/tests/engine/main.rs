@@ -3,6 +3,7 @@
 mod checkpoints;
 mod column_changes;
 mod commit_ids;
+mod conditional_imports;
 mod disk_space;
 mod expiry;
 mod followers;

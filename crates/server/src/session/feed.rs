@@ -218,6 +218,18 @@ impl FeedSink for Page {
                     row,
                 );
             }
+            Change::Fill {
+                table,
+                key,
+                version,
+                row,
+            } => {
+                write_columns(
+                    &mut self.begin_row_change("fill", table, key, version),
+                    table,
+                    row,
+                );
+            }
             Change::Merge {
                 table,
                 key,

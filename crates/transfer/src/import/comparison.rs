@@ -9,7 +9,7 @@ use waybill_client::{Client, Columns, ErrorCode, Lsn, Query, Row};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::encoder::RowVec;
-use super::options::{IfExists, ImportOptions};
+use super::options::ImportOptions;
 use crate::ignore_memory_refusal;
 use crate::notation::{format_text, quote_excerpt};
 
@@ -114,9 +114,9 @@ impl<'a> Differences<'a> {
     pub fn new(options: &'a ImportOptions, has_unhashed_receipt: bool) -> Self {
         Self {
             options,
-            // With `--if-exists skip`, the rows of one key are equal.
+            // With `--if-exists skip` or `fill`, the rows of one key are equal.
             tracks_duplicates: options.allow_duplicate_keys
-                && options.if_exists != IfExists::Skip
+                && !options.if_exists.keeps_values()
                 && (options.run_id.is_none() || has_unhashed_receipt),
             first: None,
             pending: HashMap::new(),
@@ -145,7 +145,7 @@ impl<'a> Differences<'a> {
 
     /// A run id asks for exactly one application, whatever is written to the rows afterwards.
     fn is_update_allowed(&self) -> bool {
-        self.options.run_id.is_some() || self.options.if_exists == IfExists::Skip
+        self.options.run_id.is_some() || self.options.if_exists.keeps_values()
     }
 
     /// Describes a row that contradicts the import of the file into `table` at `import_lsn`.

@@ -146,6 +146,8 @@ impl<'a> RowEncoder<'a> {
             IfExists::Replace => operations.put(table, &key, &columns),
             IfExists::Merge => operations.merge(table, &key, &columns, &row.null_columns),
             IfExists::Skip => operations.put_if_absent(table, &key, &columns),
+            IfExists::Fill => operations.fill(table, &key, &columns),
+            IfExists::Fail => operations.insert(table, &key, &columns),
         };
         // Only a merge tells a null column from an omitted one.
         let is_merge = self.options.if_exists == IfExists::Merge;
@@ -153,15 +155,15 @@ impl<'a> RowEncoder<'a> {
         batch.rows_hash = (batch.rows_hash).wrapping_add(hash_row(&key, &columns, null_columns));
         if self.is_comparing.load(Ordering::Relaxed) {
             let mut digest = RowDigest::new(line, &key, &columns);
-            if is_merge {
-                digest.limit_to_columns(&columns, &row.null_columns);
+            if self.options.if_exists.is_partial() {
+                digest.limit_to_columns(&columns, null_columns);
             }
             batch.digests.push(digest);
         }
         let hash_key = || xxh3_128(&key) & !LINE_MASK | u128::from(line);
         if !self.options.allow_duplicate_keys {
             output.key_hashes.push(hash_key());
-        } else if self.options.if_exists == IfExists::Skip {
+        } else if self.options.if_exists.keeps_values() {
             output.row_hashes.push((hash_key(), hash_columns(&columns)));
         }
         Ok(())
@@ -249,7 +251,7 @@ impl<'a> RowEncoder<'a> {
             Value::Bytes(bytes) => bytes.len(),
         };
         ensure!(
-            value_bytes <= MAX_MERGED_VALUE_BYTES || self.options.if_exists != IfExists::Merge,
+            value_bytes <= MAX_MERGED_VALUE_BYTES || !self.options.if_exists.is_partial(),
             "the value has {value_bytes} bytes, the limit for merging is {MAX_MERGED_VALUE_BYTES}"
         );
         // Merges can add any number of short values to a row, and its export must import back.
@@ -289,7 +291,7 @@ pub fn check_duplicate_rows(mut row_hashes: Vec<(u128, u64)>) -> Result<()> {
     if let Some((line, first_line)) = conflicts.min() {
         bail!(
             "line {line}: the key equals that of line {first_line}, which has other values; \
-             --if-exists skip cannot let the last row win, so remove one of them"
+             --if-exists skip cannot let the last row win, nor can fill, so remove one of them"
         );
     }
     Ok(())

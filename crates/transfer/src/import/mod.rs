@@ -26,7 +26,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tokio::sync::Notify;
 use tokio::time::timeout;
-use waybill_client::{Client, ErrorCode, Import, Lsn, Transaction};
+use waybill_client::{Client, Error, ErrorCode, Import, Lsn, Transaction};
 
 use self::combined_receipts::{CombinedReceipts, read_combined_receipts};
 use self::comparison::{Comparer, Differences};
@@ -280,7 +280,14 @@ impl ImportRun<'_> {
             Err(error) if error.get_code() == Some(ErrorCode::Conflict) => {
                 self.update_earlier_imports().await?;
                 if self.earlier_imports.contains(&None) {
-                    bail!("{NOT_IMPORTED}: a table changed during the import ({error})");
+                    // Operation 0 is the import itself, and the others are receipts and checks of columns.
+                    let cause = match &error {
+                        Error::Server(error) if error.get_operation_index() == Some(0) => {
+                            "--if-exists is fail"
+                        }
+                        _ => "a table changed during the import",
+                    };
+                    bail!("{NOT_IMPORTED}: {cause} ({error})");
                 }
                 self.confirm_repetition()
             }

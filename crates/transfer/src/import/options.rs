@@ -46,7 +46,7 @@ pub struct ImportOptions {
     /// Skip the fields for which the table has no column.
     #[arg(long)]
     pub(super) ignore_unknown_fields: bool,
-    /// Let the last of several rows with the same key win. With --if-exists skip, they must be equal.
+    /// Let the last of several rows with the same key win. With --if-exists skip or fill, they must be equal.
     #[arg(long)]
     pub(super) allow_duplicate_keys: bool,
     /// Remove white space around keys and values.
@@ -105,4 +105,20 @@ pub enum IfExists {
     Merge,
     /// It changes nothing.
     Skip,
+    /// It sets only those columns that are null.
+    Fill,
+    /// Nothing is imported.
+    Fail,
+}
+
+impl IfExists {
+    /// Returns whether an existing value stays, so that the last row of a key cannot win.
+    pub fn keeps_values(self) -> bool {
+        matches!(self, Self::Skip | Self::Fill)
+    }
+
+    /// Returns whether a row keeps the columns that the file omits.
+    pub fn is_partial(self) -> bool {
+        matches!(self, Self::Merge | Self::Fill)
+    }
 }

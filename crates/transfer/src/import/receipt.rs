@@ -150,6 +150,8 @@ pub fn build_key_suffix(options: &ImportOptions) -> String {
         IfExists::Replace => "",
         IfExists::Merge => "+merge",
         IfExists::Skip => "+skip",
+        IfExists::Fill => "+fill",
+        IfExists::Fail => "+fail",
     };
     format!("{mode}/{}", options.run_id.as_deref().unwrap_or_default())
 }

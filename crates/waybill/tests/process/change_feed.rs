@@ -80,8 +80,8 @@ impl Replica {
                 Change::CreateTable { table, .. } => {
                     assert!(self.tables.insert(table.name, BTreeMap::new()).is_none());
                 }
-                Change::RenameColumn { .. } | Change::DropColumn { .. } => {
-                    panic!("these tests change no column")
+                Change::RenameColumn { .. } | Change::DropColumn { .. } | Change::Fill { .. } => {
+                    panic!("these tests change and fill no column")
                 }
                 Change::Expire { table, before_lsn } => self
                     .get_rows(&table)

@@ -1,5 +1,6 @@
 //! `waybill import` and `waybill export`.
 
+mod conditional_modes;
 mod lost_connections;
 mod outputs;
 mod receipts;

@@ -1,0 +1,319 @@
+//! Makes an import conflict if a row that it `INSERT`s exists at any time from its part to its commit.
+//!
+//! The part's connection looks its keys up in one view. The sequencer checks the writes after that
+//! view, and from then on compares each written row with the hashes of the keys. So it never waits for
+//! a lookup of all keys, and the log has only plain rows, for which replay reads nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use hashbrown::HashTable;
+use waybill_protocol::{Error, ErrorCode, Quoted, RowAction};
+use waybill_store::{IoMode, TableId};
+use waybill_wal::Lsn;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::batch::{RowDemand, RowSlot};
+use super::recent_writes::RecentWrites;
+use crate::{Catalog, View, convert_storage_error};
+
+/// The open imports may insert one row for this many bytes of the memory limit. A row takes 10 to 21.
+const MEMORY_BYTES_PER_KEY: u64 = 256;
+/// A set grows one shard at a time, so that no rehash stalls the sequencer.
+const SHARD_COUNT: usize = 256;
+
+/// What one part needs checked.
+#[derive(Debug, Default)]
+pub(crate) struct PartInserts {
+    arena: Vec<u8>,
+    /// The inserted rows.
+    slots: Vec<RowSlot>,
+    /// The tables in which the part may create rows without `INSERT`.
+    unchecked_tables: BTreeSet<TableId>,
+    lookup: Option<Lookup>,
+}
+
+#[derive(Debug)]
+struct Lookup {
+    lsn: Lsn,
+    /// Retains all writes after `lsn`.
+    _pin: Arc<()>,
+    /// The index of the first slot whose row exists.
+    existing_index: Result<Option<usize>, Error>,
+}
+
+impl PartInserts {
+    #[inline]
+    pub(super) fn add_operation(&mut self, table: TableId, key: &[u8], action: &RowAction<'_>) {
+        match action {
+            RowAction::Insert(_) => {
+                (self.slots).push(RowSlot::new(
+                    &mut self.arena,
+                    table,
+                    key,
+                    RowDemand::Version,
+                ));
+            }
+            RowAction::Delete => {}
+            _ => _ = self.unchecked_tables.insert(table),
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.slots.is_empty()
+    }
+
+    pub(super) fn get_size_bytes(&self) -> usize {
+        self.arena.capacity() + self.slots.capacity() * size_of::<RowSlot>()
+    }
+
+    fn iter_keys(&self) -> impl Iterator<Item = (TableId, &[u8])> {
+        (self.slots.iter()).map(|slot| (slot.table, slot.key.get_bytes(&self.arena)))
+    }
+
+    /// Looks the rows up in `view`, which must have been taken after `pin`. Blocks on the disk.
+    pub(crate) fn look_up_rows(&mut self, pin: Arc<()>, view: &View) {
+        // The sequencer refuses a part whose table is dropped.
+        let keys = (self.iter_keys().enumerate()).filter(|(_, (table, _))| view.has_table(*table));
+        let mut results = keys.map(|(index, (table, key))| {
+            Ok(view.get(table, key, IoMode::Blocking)?.map(|_| index))
+        });
+        let existing_index = (results.find_map(Result::transpose).transpose()).map_err(
+            |error: waybill_store::ReadError| convert_storage_error(&error.into_storage_error()),
+        );
+        drop(results);
+        self.lookup = Some(Lookup {
+            lsn: view.get_lsn(),
+            _pin: pin,
+            existing_index,
+        });
+    }
+
+    /// Returns an inserted row that exists now, or that existed at the lookup.
+    fn find_existing_row(&self, recent_writes: &RecentWrites) -> Result<Option<&RowSlot>, Error> {
+        let lookup =
+            (self.lookup.as_ref()).filter(|lookup| recent_writes.can_reconcile(lookup.lsn));
+        let lookup = lookup.ok_or_else(|| {
+            let message = "looking up the rows of the part took too long under the current load";
+            Error::new(ErrorCode::TryAgain, message)
+        })?;
+        if let Some(index) = lookup.existing_index.clone()? {
+            return Ok(Some(&self.slots[index]));
+        }
+        for slot in &self.slots {
+            if (recent_writes.reconcile(slot, &self.arena, lookup.lsn, None)?).is_some() {
+                return Ok(Some(slot));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Why an import cannot commit.
+#[derive(Clone)]
+enum Conflict {
+    Row(TableId, Box<[u8]>),
+    /// The keys of that other import are not known.
+    Import(TableId, Lsn),
+}
+
+/// What is known about the rows that one open import creates.
+#[derive(Default)]
+struct Guard {
+    /// Of the inserted keys. Among 16 million, a written row has an equal one with a probability of 1e-12.
+    hashes: Vec<HashTable<u64>>,
+    key_count: u64,
+    inserted_tables: BTreeSet<TableId>,
+    unchecked_tables: BTreeSet<TableId>,
+    /// For each other open import that inserts a same key, the first such key.
+    overlaps: BTreeMap<Lsn, Conflict>,
+    conflict: Option<Conflict>,
+}
+
+/// The table takes the bucket from the low bits of a hash, and a tag from the highest ones.
+fn get_shard_index(hash: u64) -> usize {
+    (hash >> 32) as usize % SHARD_COUNT
+}
+
+fn hash_key(table: TableId, key: &[u8]) -> u64 {
+    xxh3_64_with_seed(key, table.into())
+}
+
+impl Guard {
+    fn has_key(&self, table: TableId, key: &[u8]) -> bool {
+        self.inserted_tables.contains(&table) && {
+            let hash = hash_key(table, key);
+            (self.hashes[get_shard_index(hash)].find(hash, |&other| other == hash)).is_some()
+        }
+    }
+
+    fn add_key(&mut self, table: TableId, key: &[u8]) {
+        self.hashes.resize_with(SHARD_COUNT, HashTable::new);
+        self.inserted_tables.insert(table);
+        let hash = hash_key(table, key);
+        let shard = &mut self.hashes[get_shard_index(hash)];
+        (shard.entry(hash, |&other| other == hash, |&other| other)).or_insert(hash);
+        self.key_count += 1;
+    }
+}
+
+/// The guards of the open imports that have a part.
+#[derive(Default)]
+pub(super) struct InsertGuards {
+    guards: BTreeMap<Lsn, Guard>,
+    /// The sum over `guards`.
+    key_count: u64,
+}
+
+impl InsertGuards {
+    /// Returns whether written rows must be passed to [`Self::record_write`].
+    #[inline]
+    pub fn has_keys(&self) -> bool {
+        self.key_count > 0
+    }
+
+    /// Changes nothing if it fails. An existing row fails only the commit, so that a client handles it
+    /// like any other conflict.
+    pub fn add_part(
+        &mut self,
+        import_id: Lsn,
+        part: &PartInserts,
+        recent_writes: &RecentWrites,
+        memory_limit_bytes: u64,
+    ) -> Result<(), Error> {
+        let mut guard = self.guards.remove(&import_id).unwrap_or_default();
+        let result = match part.is_empty() || guard.conflict.is_some() {
+            true => Ok(()),
+            false => self.add_keys(
+                (import_id, &mut guard),
+                part,
+                recent_writes,
+                memory_limit_bytes,
+            ),
+        };
+        if result.is_ok() {
+            guard.unchecked_tables.extend(&part.unchecked_tables);
+        }
+        self.guards.insert(import_id, guard);
+        result
+    }
+
+    fn add_keys(
+        &mut self,
+        (import_id, guard): (Lsn, &mut Guard),
+        part: &PartInserts,
+        recent_writes: &RecentWrites,
+        memory_limit_bytes: u64,
+    ) -> Result<(), Error> {
+        if let Some(slot) = part.find_existing_row(recent_writes)? {
+            guard.conflict = Some(Conflict::Row(
+                slot.table,
+                slot.key.get_bytes(&part.arena).into(),
+            ));
+            return Ok(());
+        }
+        let (added_count, max_count) = (
+            part.slots.len() as u64,
+            memory_limit_bytes / MEMORY_BYTES_PER_KEY,
+        );
+        if self.key_count + added_count > max_count {
+            let code = match guard.key_count + added_count > max_count {
+                true => ErrorCode::Invalid,
+                false => ErrorCode::TryAgain,
+            };
+            let message = format_args!(
+                "the open imports may INSERT {max_count} rows together, one per {MEMORY_BYTES_PER_KEY} bytes of --memory-limit"
+            );
+            return Err(Error::new(code, message));
+        }
+        for (&other_id, other) in self
+            .guards
+            .iter_mut()
+            .filter(|(_, other)| other.key_count > 0)
+        {
+            if !other.overlaps.contains_key(&import_id)
+                && let Some((table, key)) = part
+                    .iter_keys()
+                    .find(|&(table, key)| other.has_key(table, key))
+            {
+                let conflict = Conflict::Row(table, key.into());
+                guard.overlaps.insert(other_id, conflict.clone());
+                other.overlaps.insert(import_id, conflict);
+            }
+        }
+        part.iter_keys()
+            .for_each(|(table, key)| guard.add_key(table, key));
+        self.key_count += added_count;
+        Ok(())
+    }
+
+    /// Records that a commit has left a row with `key`.
+    pub fn record_write(&mut self, table: TableId, key: &[u8]) {
+        for guard in self.guards.values_mut() {
+            if guard.conflict.is_none() && guard.has_key(table, key) {
+                guard.conflict = Some(Conflict::Row(table, key.into()));
+            }
+        }
+    }
+
+    /// Fails if the import must not commit.
+    pub fn check_import(&self, import_id: Lsn, catalog: &Catalog) -> Result<(), Error> {
+        let get_name = |id| {
+            catalog
+                .get_table(id)
+                .map_or("", |table| &table.name)
+                .as_bytes()
+        };
+        match self
+            .guards
+            .get(&import_id)
+            .and_then(|guard| guard.conflict.as_ref())
+        {
+            None => Ok(()),
+            Some(Conflict::Row(table, key)) => Err(Error::new(
+                ErrorCode::Conflict,
+                "the row exists",
+            )
+            .at_row(0, get_name(*table), key)),
+            Some(&Conflict::Import(table, other_id)) => {
+                let message = format_args!(
+                    "import {other_id} has meanwhile written to table {} without INSERT, so the rows may exist; begin a new import",
+                    Quoted(get_name(table))
+                );
+                Err(Error::new(ErrorCode::Conflict, message).at_operation(0))
+            }
+        }
+    }
+
+    /// Records that the import has committed.
+    pub fn finish_import(&mut self, import_id: Lsn) {
+        let Some(finished) = self.remove_import(import_id) else {
+            return;
+        };
+        for (id, guard) in self
+            .guards
+            .iter_mut()
+            .filter(|(_, guard)| guard.conflict.is_none())
+        {
+            let mut tables = guard
+                .inserted_tables
+                .intersection(&finished.unchecked_tables);
+            guard.conflict = (finished.overlaps.get(id).cloned()).or(tables
+                .next()
+                .map(|&table| Conflict::Import(table, import_id)));
+        }
+    }
+
+    fn remove_import(&mut self, import_id: Lsn) -> Option<Guard> {
+        let removed = self.guards.remove(&import_id)?;
+        self.key_count -= removed.key_count;
+        for guard in self.guards.values_mut() {
+            guard.overlaps.remove(&import_id);
+        }
+        Some(removed)
+    }
+
+    pub fn abort_import(&mut self, import_id: Lsn) {
+        self.remove_import(import_id);
+    }
+}
