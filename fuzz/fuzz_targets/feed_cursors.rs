@@ -19,7 +19,9 @@ impl FeedSink for CheckingSink {
 
     fn add_change(&mut self, change: Change<'_>) {
         match change {
-            Change::Put { table, row, .. } | Change::PutIfAbsent { table, row, .. } | Change::Fill { table, row, .. } => {
+            Change::Put { table, row, .. }
+            | Change::PutIfAbsent { table, row, .. }
+            | Change::Fill { table, row, .. } => {
                 assert!(decode_row(row).all(|(index, _)| table.get_column(index).is_some()));
             }
             Change::Merge { table, patch, .. } => {

@@ -34,7 +34,8 @@ fn create_write(database: &Database, command: Command<'_>) -> Option<WriteReques
             part_index,
             operations,
         } => {
-            let mut part = ImportPart::encode(view.get_schema(), import_id, part_index, operations).ok()?;
+            let mut part =
+                ImportPart::encode(view.get_schema(), import_id, part_index, operations).ok()?;
             database.prefetch_part(&mut part);
             return Some(WriteRequest::AddImportPart(part));
         }

@@ -91,6 +91,7 @@ impl Change<'_> {
             Self::Put { table, .. }
             | Self::Merge { table, .. }
             | Self::PutIfAbsent { table, .. }
+            | Self::Fill { table, .. }
             | Self::Delete { table, .. }
             | Self::DeleteRange { table, .. }
             | Self::AddColumn(table, _)

@@ -12,7 +12,7 @@ use crate::{Catalog, Table};
 pub struct FeedTables<'a> {
     /// At or after the page's last commit.
     catalog: &'a Catalog,
-    /// Tables with earlier names of their columns, each with the LSN at which one of those ends.
+    /// Tables with earlier columns, each with the LSN of their next change.
     rewound_tables: HashMap<TableId, (Table, Lsn)>,
 }
 

@@ -1,6 +1,6 @@
 //! Renames and drops of columns, and the names that a table had before them.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 
 use waybill_protocol::{Error, ErrorCode, Quoted};
 use waybill_wal::Lsn;
@@ -68,8 +68,19 @@ impl Table {
         *(self.cache.removal_lsn).get_or_init(|| lsns().fold(self.created_lsn, Lsn::max))
     }
 
-    /// Returns the table with the names that its columns had at `lsn`, and the first LSN at which
-    /// one of them ends. Later columns remain. Returns `None` if those names are forgotten.
+    /// Returns the LSN since which the columns that `is_selected` accepts have been as they are.
+    pub(super) fn find_last_change(&self, is_selected: impl Fn(ColumnId) -> bool) -> Lsn {
+        let additions = (self.columns.iter().enumerate()).map(|(id, entry)| (entry.added_lsn, id));
+        let removals = self.iter_removed_names().map(|(lsn, id, _)| (lsn, id));
+        let changes = additions
+            .chain(removals)
+            .filter(|change| is_selected(change.1));
+        (changes.map(|change| change.0))
+            .fold(self.created_lsn.max(self.history.start_lsn), Lsn::max)
+    }
+
+    /// Returns the table with the columns that it had at `lsn`, and the LSN of their next change.
+    /// Returns `None` if their names are forgotten.
     pub(crate) fn rewind_columns(&self, lsn: Lsn) -> Option<(Self, Lsn)> {
         if lsn < self.history.start_lsn {
             return None;
@@ -81,8 +92,13 @@ impl Table {
         }
         for entry in &mut table.columns {
             entry.dropped_lsn.take_if(|dropped_lsn| *dropped_lsn > lsn);
+            // A later column can have the name of an earlier one.
+            if entry.added_lsn > lsn {
+                entry.dropped_lsn = Some(lsn);
+            }
         }
-        let end_lsns = self.iter_removed_names().map(|removal| removal.0);
+        let added_lsns = self.columns.iter().map(|entry| entry.added_lsn);
+        let end_lsns = added_lsns.chain(self.iter_removed_names().map(|removal| removal.0));
         Some((
             table,
             end_lsns
@@ -118,11 +134,13 @@ impl Table {
         if self.get_removal_lsn() <= import_id.max(self.created_lsn) {
             return Ok(());
         }
-        let is_reused = |&(lsn, id, name): &(Lsn, ColumnId, &str)| {
+        let mut former_ids = HashMap::new();
+        let reused = self.iter_removed_names().find(|&(lsn, id, name)| {
             lsn > import_id
-                && (self.look_up_column(name.as_bytes())).is_some_and(|other| other != id)
-        };
-        let reason = match self.iter_removed_names().find(is_reused) {
+                && (*former_ids.entry(name).or_insert(id) != id
+                    || (self.look_up_column(name.as_bytes())).is_some_and(|other| other != id))
+        });
+        let reason = match reused {
             Some((_, _, name)) => format!("the name {name} has moved to another column"),
             None if import_id < self.history.start_lsn => "too many columns were renamed".into(),
             None => return Ok(()),

@@ -11,7 +11,7 @@ use waybill_protocol::{
 };
 use waybill_wal::Lsn;
 
-use super::{Catalog, Table, count_columns};
+use super::{Catalog, ColumnId, Table, count_columns};
 use crate::format::schema::SchemaChange;
 
 /// What the sequencer must do for a schema command.
@@ -147,19 +147,18 @@ fn check_version(command: &SchemaCommand, version: Lsn) -> Result<(), Error> {
     Ok(())
 }
 
-/// Returns an LSN since which `table` has had `definition`. Columns may have been added since, so
+/// Returns the LSN since which `table` has had `definition`. Columns may have been added since, so
 /// that an application can run its whole list of migrations at every start.
 fn find_definition(table: &Table, definition: &TableDefinition) -> Result<Lsn, Error> {
-    let columns = Vec::from_iter(table.iter_columns().map(|(id, _)| &table.columns[id]));
+    let columns = Vec::from_iter(table.iter_columns());
     let (listed, later) = columns.split_at(definition.columns.len().min(columns.len()));
+    let is_initial = |id: ColumnId| table.columns[id].added_lsn == table.created_lsn;
     if table.key_prefix_length == definition.key_prefix_length
-        && (listed.iter().map(|entry| &entry.column)).eq(&definition.columns)
-        && later
-            .first()
-            .is_none_or(|next| next.added_lsn > table.created_lsn)
+        && listed.iter().map(|entry| entry.1).eq(&definition.columns)
+        && later.first().is_none_or(|next| !is_initial(next.0))
     {
-        let added_lsn = listed.last().map_or(0, |last| last.added_lsn);
-        return Ok(added_lsn.max(table.get_removal_lsn()));
+        let end_id = listed.last().map_or(0, |last| last.0 + 1);
+        return Ok(table.find_last_change(|id| id < end_id || is_initial(id)));
     }
     Err(Error::invalid(format_args!(
         "table {} exists with a different definition",
@@ -167,12 +166,12 @@ fn find_definition(table: &Table, definition: &TableDefinition) -> Result<Lsn, E
     )))
 }
 
-/// Returns an LSN since which `table` has had `column`, or `None` if no column has its name.
+/// Returns the LSN since which `table` has had `column`, or `None` if no column has its name.
 fn find_column_definition(table: &Table, column: &Column) -> Result<Option<Lsn>, Error> {
     match table.find_column(column.name.as_bytes(), 0) {
-        Ok((id, existing)) if existing.column_type == column.column_type => Ok(Some(
-            table.columns[id].added_lsn.max(table.get_removal_lsn()),
-        )),
+        Ok((id, existing)) if existing.column_type == column.column_type => {
+            Ok(Some(table.find_last_change(|other| other == id)))
+        }
         Ok((_, existing)) => Err(Error::invalid(format_args!(
             "column {} exists with type {}",
             existing.name, existing.column_type

@@ -91,6 +91,29 @@ fn open_import_follows_a_rename_and_a_drop() {
 }
 
 #[test]
+fn part_is_refused_if_its_name_has_moved_and_is_gone_again() {
+    let primary = Primary::create();
+    let import_id = primary.stage_import("PUT t a 1 n 1");
+    primary.commit(RENAME);
+    primary.commit("TABLE.ADDCOLUMN t n INT");
+    let part = primary.prepare(&format!("IMPORT.PART {import_id} 1 PUT t b 1 n 2"));
+    primary.commit("TABLE.RENAMECOLUMN - t n k");
+    assert!(primary.finish(part).contains("the name n has moved"));
+}
+
+#[test]
+fn repeated_definition_has_the_lsn_of_the_last_change_of_its_columns() {
+    let primary = Primary::create();
+    let rename_lsn = primary.commit(RENAME);
+    let add_lsn = primary.commit("TABLE.ADDCOLUMN t a INT");
+    primary.commit("TABLE.ADDCOLUMN t b INT");
+    primary.commit("TABLE.DROPCOLUMN - t b");
+    assert_eq!(primary.commit("TABLE.CREATE t m INT s TEXT"), rename_lsn);
+    assert_eq!(primary.commit("TABLE.ADDCOLUMN t m INT"), rename_lsn);
+    assert_eq!(primary.commit("TABLE.ADDCOLUMN t a INT"), add_lsn);
+}
+
+#[test]
 fn dropped_values_count_neither_toward_the_row_limit_nor_in_the_digest() {
     let digests = ["x", "y"].map(|character| {
         let (primary, text) = (Primary::create(), character.repeat(3 << 20));

@@ -116,6 +116,7 @@ impl Page {
             Change::Put { table, key, .. }
             | Change::Merge { table, key, .. }
             | Change::PutIfAbsent { table, key, .. }
+            | Change::Fill { table, key, .. }
             | Change::Delete { table, key } => filter.selects_key(&table.name, key),
             Change::DeleteRange {
                 table,
@@ -131,7 +132,8 @@ impl Page {
         match *change {
             Change::Put { table, .. }
             | Change::Merge { table, .. }
-            | Change::PutIfAbsent { table, .. } => {
+            | Change::PutIfAbsent { table, .. }
+            | Change::Fill { table, .. } => {
                 if !self.described_tables.contains(&table.name) {
                     self.described_tables.insert(table.name.clone());
                     self.remaining_change_count = self.remaining_change_count.saturating_add(1);

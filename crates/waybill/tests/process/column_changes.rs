@@ -87,13 +87,13 @@ async fn feed_and_snapshot_have_the_names_of_their_lsn() -> Result<()> {
         .stdout;
     let expected = [
         r#""columns":{"a":"INT","b":"TEXT"}"#,
-        r#""columns":{"a":"1","b":"x"}"#,
+        r#""columns":{"a":1,"b":"x"}"#,
         r#""change":"rename_column","column":"a","new_name":"c""#,
         r#""change":"drop_column","column":"b""#,
-        r#""columns":{"c":"2"}"#,
-        r#""columns":{"c":"3"}"#,
+        r#""columns":{"c":2}"#,
+        r#""columns":{"c":3}"#,
         r#""change":"rename_column","column":"c","new_name":"b""#,
-        r#""columns":{"b":"4"}"#,
+        r#""columns":{"b":4}"#,
         r#""change":"drop_table""#,
     ];
     assert_eq!(output.lines().count(), expected.len(), "{output}");
@@ -118,4 +118,28 @@ fn feed_refuses_rows_whose_names_are_forgotten() {
     assert_contains(&reply, "TRUNCATED the column names of table t");
     let reply = connection.execute(&format!("FEED.READ {}", last_lsn - 1));
     assert_contains(&reply, "[rename_column t m n]");
+}
+
+#[test]
+fn feed_has_the_type_of_a_column_whose_name_is_used_again() {
+    let primary = Node::create_primary("");
+    let mut connection = primary.connect();
+    let lsn = connection.execute_for_number("COMMIT - PUT t a 1 n 1");
+    for command in [
+        "TABLE.ADDCOLUMN t m INT",
+        "COMMIT - PUT t b 1 m 2",
+        "TABLE.DROPCOLUMN - t n",
+        "TABLE.ADDCOLUMN t n BOOL",
+        "COMMIT - PUT t c 1 n 1",
+    ] {
+        connection.execute_for_number(command);
+    }
+    let reply = connection.execute(&format!("FEED.READ {} TYPES", lsn - 1));
+    for expected in [
+        "[types t [n INT s TEXT]] [put t a",
+        "[m 2]",
+        "[types t [s TEXT m INT n BOOL]] [put t c",
+    ] {
+        assert_contains(&reply, expected);
+    }
 }

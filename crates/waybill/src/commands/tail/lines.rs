@@ -152,7 +152,9 @@ impl Members<'_> {
             Change::PutIfAbsent { row, .. } => self
                 .add_text("change", "put_if_absent")
                 .add_row(row, column_types)?,
-            Change::Fill { row, .. } => self.add_text("change", "fill").add_row(row, column_types)?,
+            Change::Fill { row, .. } => {
+                self.add_text("change", "fill").add_row(row, column_types)?
+            }
             Change::Merge {
                 key,
                 version,
