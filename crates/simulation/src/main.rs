@@ -23,6 +23,8 @@ enum Mode {
     Operands,
     /// As `random` or `failover`, with indexes and `FIND`s.
     Indexes,
+    /// As `random` or `failover`, with changes of columns, `FILL`, `RETURN` and inserting imports.
+    Columns,
     /// As `random`, with synchronous followers, promotions, membership changes and lost primaries.
     Failover,
     /// As `failover`, under light load, with faults and backups just after changes of role or state.
@@ -79,11 +81,13 @@ fn run_simulations(options: &Options) -> Result<Counters, Failure> {
         Mode::Random
         | Mode::Operands
         | Mode::Indexes
+        | Mode::Columns
         | Mode::Failover
         | Mode::Transitions
         | Mode::OldDisks => run_cases(seeds, thread_count, |seed| {
             let settings = match options.mode {
                 Mode::Operands => Settings::from_seed_with_operands(seed),
+                Mode::Columns => Settings::from_seed_with_column_changes(seed),
                 Mode::Indexes => Settings::from_seed_with_indexes(seed),
                 Mode::Failover => Settings::from_seed_with_failover(seed),
                 Mode::Transitions => Settings::from_seed_with_transitions(seed),

@@ -6,7 +6,7 @@ use std::ops::{Bound, ControlFlow};
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use waybill_engine::{Table, Value as StoredValue, View, decode_row};
+use waybill_engine::{Table, Value as StoredValue, View};
 use waybill_store::{IoMode, ReadError, ScanOptions};
 use waybill_vfs::StorageError;
 use waybill_wal::Lsn;
@@ -279,16 +279,19 @@ impl TableReader<'_> {
     }
 
     fn has_equal_columns(&self, value: &[u8], expected: &Row) -> bool {
-        let expected_columns =
-            (self.expected.column_names.iter().enumerate()).filter_map(|(index, name)| {
-                Some((
-                    index,
-                    match expected.columns.get(name)? {
-                        Value::Integer(integer) => StoredValue::Integer(*integer),
-                        Value::Bytes(bytes) => StoredValue::Bytes(bytes),
-                    },
-                ))
-            });
-        decode_row(value).eq(expected_columns)
+        let names = self
+            .expected
+            .column_names
+            .iter()
+            .zip(&self.expected.column_keys);
+        let expected_columns = names.filter_map(|(name, key)| {
+            let value = match expected.columns.get(key)? {
+                Value::Integer(integer) => StoredValue::Integer(*integer),
+                Value::Bytes(bytes) => StoredValue::Bytes(bytes),
+            };
+            Some((name, value))
+        });
+        let columns = self.table.decode_row(value);
+        (columns.map(|(_, column, value)| (&column.name, value))).eq(expected_columns)
     }
 }

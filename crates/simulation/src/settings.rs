@@ -62,6 +62,8 @@ pub struct Settings {
     pub targets_operands: bool,
     /// Whether the requests create indexes, and the reads use them.
     pub has_indexes: bool,
+    /// Whether the requests rename, drop and fill columns, return values, and import with `INSERT`.
+    pub changes_columns: bool,
     /// Whether each event is printed to standard output.
     pub prints_trace: bool,
 }
@@ -122,6 +124,7 @@ impl Settings {
             has_old_disks: false,
             targets_operands: false,
             has_indexes: false,
+            changes_columns: false,
             prints_trace: false,
         };
         // A few runs have files of several megabytes, which a seed sends in several chunks.
@@ -152,6 +155,15 @@ impl Settings {
             fault_count: 6,
             targets_operands: true,
             ..settings
+        }
+    }
+
+    /// Derives the settings of a run that changes columns. Half of them have failover.
+    pub fn from_seed_with_column_changes(seed: u64) -> Self {
+        Self {
+            has_indexes: false,
+            changes_columns: true,
+            ..Self::from_seed_with_indexes(seed)
         }
     }
 

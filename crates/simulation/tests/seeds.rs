@@ -86,6 +86,22 @@ fn operands_between_expiries_violate_no_check() {
 }
 
 #[test]
+fn column_changes_violate_no_check() {
+    let expected_events = [
+        "commits of an import",
+        "re-seeds completed before a crash",
+        "replies: conflict",
+        "replies: deduplicated with values",
+        "replies: invalid",
+    ];
+    check_seeds(
+        0..30,
+        Settings::from_seed_with_column_changes,
+        &expected_events,
+    );
+}
+
+#[test]
 fn indexes_violate_no_check() {
     let expected_events = [
         "commits of an import",

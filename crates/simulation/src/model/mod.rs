@@ -7,6 +7,7 @@
 //!
 //! Invariant: the history only grows. A frame that leaves the primary's log is a violation.
 
+mod columns;
 mod indexes;
 mod replies;
 pub mod request;
@@ -260,6 +261,7 @@ impl Model {
             .ok_or_else(|| violation!(ExactlyOnce, "no client sent the commit at LSN {lsn}"))?;
         let state = self.get_last_entry().state.clone();
         let may_repeat = self.may_repeat(index, now);
+        let may_insert_existing_row = self.may_insert_existing_row(&self.requests[index].request);
         let record = &mut self.requests[index];
         ensure!(
             may_repeat || (record.commit_lsns.is_empty() && !record.is_fenced),
@@ -285,7 +287,7 @@ impl Model {
                 Err(code) => Some(code),
             };
             ensure!(
-                code == Some(ErrorCode::Conflict),
+                code == Some(ErrorCode::Conflict) || may_insert_existing_row,
                 Serializability,
                 "request {index} conflicts at LSN {lsn}, expected {code:?}"
             );

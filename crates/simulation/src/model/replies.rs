@@ -40,7 +40,7 @@ impl Model {
         let durable_lsn = self.get_last_entry().position.lsn;
         let record = &self.requests[attempt.index];
         match reply {
-            &Ok(Outcome::Committed(lsn)) => {
+            Ok(outcome) if let Some(lsn) = outcome.get_commit_lsn() => {
                 ensure!(
                     lsn <= durable_lsn,
                     WitnessedBeforeExposure,
@@ -52,13 +52,14 @@ impl Model {
                     "{attempt:?} is acknowledged at LSN {lsn} with commit_lsns={:?}",
                     record.commit_lsns
                 );
+                self.check_returned_values(attempt, outcome, lsn)?;
                 if self.acknowledgements.last().is_none_or(|last| last.1 < lsn) {
                     self.acknowledgements.push((now, lsn));
                 }
-                Ok(if lsn <= attempt.submit_lsn {
-                    "replies: deduplicated"
-                } else {
-                    "replies: committed"
+                Ok(match (lsn <= attempt.submit_lsn, outcome) {
+                    (true, Outcome::Returned(..)) => "replies: deduplicated with values",
+                    (true, _) => "replies: deduplicated",
+                    (false, _) => "replies: committed",
                 })
             }
             Ok(Outcome::Fenced) if attempt.is_resolve => {
@@ -76,6 +77,29 @@ impl Model {
                 "{attempt:?} is answered with {outcome:?}"
             )),
         }
+    }
+
+    /// `outcome` acknowledges the commit at `lsn`.
+    fn check_returned_values(&self, attempt: &Attempt, outcome: &Outcome, lsn: Lsn) -> Result {
+        let expected = match attempt.is_resolve {
+            true => &[][..],
+            false => &self.entries[&lsn].state.returned_numbers,
+        };
+        let actual = match outcome {
+            Outcome::Returned(_, values) => {
+                Vec::from_iter(values.iter_values().map(|text| text.map(Vec::from)))
+            }
+            _ => Vec::new(),
+        };
+        let expected_texts = expected
+            .iter()
+            .map(|number| number.map(|number| number.to_string().into_bytes()));
+        ensure!(
+            actual.into_iter().eq(expected_texts),
+            Serializability,
+            "{attempt:?} is answered with {outcome:?}, expected the values {expected:?}"
+        );
+        Ok(())
     }
 
     /// Returns whether `predicate` holds for a state from `lsn` to the end of the history.

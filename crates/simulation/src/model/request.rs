@@ -59,7 +59,7 @@ pub struct Operation {
     pub action: Action,
 }
 
-/// The effect of an [`Operation`]. Comparisons and increments use [`NUMBER_COLUMN`].
+/// The effect of an [`Operation`]. Comparisons, increments and `RETURN` use [`NUMBER_COLUMN`].
 #[derive(Clone, Debug)]
 pub enum Action {
     Put(Columns),
@@ -67,6 +67,8 @@ pub enum Action {
     PutIfAbsent(Columns),
     Update(Assignments),
     Merge(Assignments),
+    Fill(Columns),
+    Return,
     Increment(i64),
     Delete,
     DeleteRange {
@@ -110,6 +112,20 @@ pub enum Request {
     },
     AddColumn {
         table: String,
+    },
+    /// As `AddColumn`, under an id and with a name that other columns may have had.
+    AddNamedColumn {
+        table: String,
+        name: &'static str,
+    },
+    RenameColumn {
+        table: String,
+        name: &'static str,
+        new_name: &'static str,
+    },
+    DropColumn {
+        table: String,
+        name: &'static str,
     },
     ExpireRows {
         table: String,
@@ -166,6 +182,8 @@ impl Command {
                 Action::PutIfAbsent(_) => ("PUTIFABSENT", &[]),
                 Action::Update(_) => ("UPDATE", &[]),
                 Action::Merge(_) => ("MERGE", &[]),
+                Action::Fill(_) => ("FILL", &[]),
+                Action::Return => ("RETURN", &[&1, &NUMBER_COLUMN]),
                 Action::Increment(delta) => ("INCR", &[&NUMBER_COLUMN, delta]),
                 Action::Delete => ("DELETE", &[]),
                 Action::DeleteRange { before } => ("DELETERANGE", &[before]),
@@ -191,9 +209,10 @@ impl Command {
 impl Action {
     pub fn get_columns(&self) -> Option<&Columns> {
         match self {
-            Self::Put(columns) | Self::Insert(columns) | Self::PutIfAbsent(columns) => {
-                Some(columns)
-            }
+            Self::Put(columns)
+            | Self::Insert(columns)
+            | Self::PutIfAbsent(columns)
+            | Self::Fill(columns) => Some(columns),
             Self::Update(assignments) | Self::Merge(assignments) => Some(&assignments.columns),
             _ => None,
         }
@@ -215,6 +234,9 @@ impl Request {
             Self::Commit { has_id: true, .. }
                 | Self::DropTable { .. }
                 | Self::ExpireRows { .. }
+                | Self::AddNamedColumn { .. }
+                | Self::RenameColumn { .. }
+                | Self::DropColumn { .. }
                 | Self::CreateIndex { .. }
                 | Self::DropIndex { .. }
         )
@@ -259,6 +281,22 @@ impl Request {
                 command
             }
             Self::AddColumn { table } => Command::new(&[&"TABLE.ADDCOLUMN", table, &tag, &"INT"]),
+            Self::AddNamedColumn { table, name } => Command::new(&[
+                &"TABLE.GUARD",
+                &tag,
+                &"TABLE.ADDCOLUMN",
+                table,
+                name,
+                &"INT",
+            ]),
+            Self::RenameColumn {
+                table,
+                name,
+                new_name,
+            } => Command::new(&[&"TABLE.RENAMECOLUMN", &tag, table, name, new_name]),
+            Self::DropColumn { table, name } => {
+                Command::new(&[&"TABLE.DROPCOLUMN", &tag, table, name])
+            }
             Self::ExpireRows { table, before_lsn } => {
                 Command::new(&[&"TABLE.EXPIRE", &tag, table, &"BEFORE", before_lsn])
             }

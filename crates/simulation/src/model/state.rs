@@ -4,10 +4,11 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use imbl::{OrdMap, OrdSet};
+use imbl::{OrdMap, OrdSet, Vector};
 use waybill_protocol::ErrorCode;
 use waybill_wal::Lsn;
 
+use super::columns::FormerName;
 use super::request::{
     Action, Columns, DATA_COLUMN, Index, NUMBER_COLUMN, Operation, Request, RequestIndex, Value,
     format_tag,
@@ -26,6 +27,9 @@ pub struct Row {
 #[derive(Clone, Debug)]
 pub struct Table {
     pub column_names: Vec<String>,
+    /// For each of `column_names`, the key of its values in [`Row::columns`], which never changes.
+    pub column_keys: Vec<String>,
+    pub former_names: Vector<FormerName>,
     pub rows: OrdMap<String, Rc<Row>>,
     pub indexes: Vec<Index>,
 }
@@ -35,6 +39,10 @@ pub struct Table {
 pub struct State {
     pub tables: OrdMap<String, Table>,
     pub open_imports: OrdSet<Lsn>,
+    /// The last commit of an import.
+    pub last_import_lsn: Lsn,
+    /// The values of the last request's `RETURN` operations.
+    pub returned_numbers: Vec<Option<i64>>,
 }
 
 impl State {
@@ -46,26 +54,37 @@ impl State {
         (first_lsn, commit_lsn): (Lsn, Lsn),
     ) -> Result<Self, ErrorCode> {
         let mut state = self.clone();
+        state.returned_numbers.clear();
         let tag = format_tag(index);
         let is_valid = match request {
             Request::Commit {
                 import, operations, ..
             } => {
+                if !self.can_bind(operations) {
+                    return Err(ErrorCode::Invalid);
+                }
                 if let Some(import) = import {
+                    state.last_import_lsn = commit_lsn;
                     state
                         .open_imports
                         .remove(&import.id)
                         .ok_or(ErrorCode::Invalid)?;
                     for part in import.parts.iter() {
-                        state.execute_operations(part, (import.id + 1, commit_lsn - 1))?;
+                        state.execute_operations(
+                            part,
+                            import.id,
+                            (import.id + 1, commit_lsn - 1),
+                        )?;
                     }
                 }
-                state.execute_operations(operations, (first_lsn, commit_lsn))?;
+                state.execute_operations(operations, Lsn::MAX, (first_lsn, commit_lsn))?;
                 true
             }
             Request::CreateTable { table, .. } => {
                 let column_names = vec![NUMBER_COLUMN.to_owned(), DATA_COLUMN.to_owned(), tag];
                 let definition = Table {
+                    column_keys: column_names.clone(),
+                    former_names: Vector::new(),
                     column_names,
                     rows: OrdMap::new(),
                     indexes: Vec::new(),
@@ -73,10 +92,22 @@ impl State {
                 state.tables.insert(table.clone(), definition).is_none()
             }
             Request::AddColumn { table } => {
-                let column_names = &mut state.get_table(table)?.column_names;
-                let is_new = !column_names.contains(&tag);
-                column_names.push(tag);
+                let table = state.get_table(table)?;
+                let is_new = !table.column_names.contains(&tag);
+                table.add_column(&tag, tag.clone());
                 is_new
+            }
+            Request::AddNamedColumn { table, name } => {
+                (state.get_table(table)?).add_column(name, format!("{name}@{commit_lsn}"));
+                true
+            }
+            Request::RenameColumn {
+                table,
+                name,
+                new_name,
+            } => (state.get_table(table)?).change_column(name, Some(new_name), commit_lsn),
+            Request::DropColumn { table, name } => {
+                (state.get_table(table)?).change_column(name, None, commit_lsn)
             }
             Request::ExpireRows { table, before_lsn } => {
                 let rows = &mut state.get_table(table)?.rows;
@@ -114,15 +145,21 @@ impl State {
         self.tables.get_mut(name).ok_or(ErrorCode::Invalid)
     }
 
+    /// The names of columns are the first ones since `naming_lsn`.
     fn execute_operations(
         &mut self,
         operations: &[Operation],
+        naming_lsn: Lsn,
         version_bounds: (Lsn, Lsn),
     ) -> Result<(), ErrorCode> {
         let require = |condition: bool| condition.then_some(()).ok_or(ErrorCode::Conflict);
         let mut operations = operations.iter();
         while let Some(Operation { table, key, action }) = operations.next() {
-            let rows = &mut self.get_table(table)?.rows;
+            let table = self.tables.get_mut(table).ok_or(ErrorCode::Invalid)?;
+            let columns = action
+                .get_columns()
+                .map(|columns| table.resolve_columns(columns, naming_lsn));
+            let (columns, rows) = (&columns.transpose()?.unwrap_or_default(), &mut table.rows);
             let row = rows.get(key).cloned();
             let number = row
                 .as_ref()
@@ -143,18 +180,27 @@ impl State {
                 );
             };
             match action {
-                Action::Put(columns) => write_row(None, columns),
-                Action::Insert(columns) => {
+                Action::Put(_) => write_row(None, columns),
+                Action::Insert(_) => {
                     require(row.is_none())?;
                     write_row(None, columns);
                 }
                 Action::PutIfAbsent(_) if row.is_some() => {}
-                Action::PutIfAbsent(columns) => write_row(None, columns),
-                Action::Update(assignments) => {
+                Action::PutIfAbsent(_) => write_row(None, columns),
+                Action::Update(_) => {
                     require(row.is_some())?;
-                    write_row(row.as_ref(), &assignments.columns);
+                    write_row(row.as_ref(), columns);
                 }
-                Action::Merge(assignments) => write_row(row.as_ref(), &assignments.columns),
+                Action::Merge(_) => write_row(row.as_ref(), columns),
+                Action::Fill(_) => {
+                    let mut columns = columns.clone();
+                    columns.retain(|(key, _)| {
+                        row.as_ref()
+                            .is_none_or(|row| !row.columns.contains_key(key))
+                    });
+                    write_row(row.as_ref(), &columns);
+                }
+                Action::Return => self.returned_numbers.push(number),
                 Action::Increment(delta) => {
                     let sum = Value::Integer(number.unwrap_or(0) + delta);
                     write_row(row.as_ref(), &vec![(NUMBER_COLUMN.to_owned(), sum)]);
@@ -177,8 +223,13 @@ impl State {
                     require(number.is_some_and(|number| number >= *operand))?
                 }
                 Action::IfBelow(operand) => {
-                    if number.is_none_or(|number| number >= *operand) {
-                        operations.next();
+                    if number.is_none_or(|number| number >= *operand)
+                        && let Some(Operation {
+                            action: Action::Return,
+                            ..
+                        }) = operations.next()
+                    {
+                        self.returned_numbers.push(None);
                     }
                 }
             }

@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 use waybill_engine::View;
 use waybill_wal::MAX_PAYLOAD_BYTES;
 
-use super::{indexes, operands};
+use super::{columns, indexes, operands};
 use crate::model::request::{
     Action, Assignments, Columns, DATA_COLUMN, NUMBER_COLUMN, Operation, Request, Value, format_tag,
 };
@@ -43,6 +43,9 @@ pub fn generate_request(world: &mut World, view: &View) -> Result<Request> {
     }
     if world.settings.has_indexes {
         return Ok(indexes::generate_request(world));
+    }
+    if world.settings.changes_columns {
+        return Ok(columns::generate_request(world));
     }
     let table = TABLE_NAMES
         .choose(&mut world.random)
@@ -110,6 +113,9 @@ pub fn generate_operations(world: &mut World, view: &View) -> Result<Vec<Operati
     if world.settings.has_indexes {
         return Ok(indexes::generate_operations(world));
     }
+    if world.settings.changes_columns {
+        return Ok(columns::generate_operations(world));
+    }
     let mut operations = Vec::new();
     let count_limit = if world.choose_one_in(32) { 64 } else { 12 };
     let operation_count = world.choose_size(1..count_limit) as usize;
@@ -145,6 +151,9 @@ pub fn generate_import_parts(world: &mut World) -> Vec<Vec<Operation>> {
     }
     if world.settings.has_indexes {
         return indexes::generate_import_parts(world);
+    }
+    if world.settings.changes_columns {
+        return columns::generate_import_parts(world);
     }
     let part_count = world.choose_size(0..10);
     let generate_part = |_| {

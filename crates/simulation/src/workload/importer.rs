@@ -96,8 +96,11 @@ impl Importer {
                 } => ImportPart::encode(view.get_schema(), import_id, part_index, operations),
                 command => unreachable!("{command:?} is not a part"),
             });
-            // Encoding fails if a table of the part does not exist.
-            if let Ok(part) = part {
+            // Encoding fails if a table or a column of the part does not exist.
+            if let Ok(mut part) = part {
+                if part.has_inserts() {
+                    database.prefetch_part(&mut part);
+                }
                 self.pending
                     .push_back(database.submit(WriteRequest::AddImportPart(part)));
                 self.upload = Some(upload);

@@ -2,6 +2,7 @@
 //! of the server: they bind, prefetch and submit, each as a step of its own.
 
 mod client;
+mod columns;
 mod generator;
 mod importer;
 mod indexes;
