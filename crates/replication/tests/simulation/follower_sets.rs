@@ -213,6 +213,19 @@ fn replacement_at_the_address_of_a_follower_waits_for_another_follower() {
 }
 
 #[test]
+fn emptied_voter_blocks_no_restart_once_its_replacement_has_the_vote() {
+    let mut cluster = create_cluster(4, 0);
+    cluster.restart_node(1, Some(FaultFileSystem::with_seed(9)));
+    cluster.wait_until(|cluster| {
+        let membership = cluster.get_status(PRIMARY).membership.unwrap();
+        membership.previous.is_none() && membership.has_vote(cluster.get_status(1).node_id)
+    });
+    cluster.run_for(Duration::from_millis(20));
+    cluster.restart_node(PRIMARY, None);
+    assert_eq!(cluster.wait_for_primary(), PRIMARY);
+}
+
+#[test]
 fn replacements_of_all_followers_wait_until_those_are_declared_lost() {
     for follower_count in 1..=3 {
         let mut cluster = create_cluster(follower_count, 0);

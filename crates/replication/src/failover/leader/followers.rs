@@ -39,9 +39,12 @@ impl Leader {
         let timeout = self.node.options.timings.election_timeout;
         // Until a quorum has answered since then, it may have promoted that follower.
         let confirmed_time = self.tracker.get_confirmed_time(now);
-        let is_expired = |node_id| {
+        let is_expired = |peer: &Peer| {
+            // The timeout only spares frames if the member returns, which a replaced one rarely does.
+            let is_replaced = connected.iter().any(|other| other.address == peer.address);
+            let timeout = if is_replaced { Duration::ZERO } else { timeout };
             has_live_member
-                && (self.absent_members.get(&node_id))
+                && (self.absent_members.get(&peer.node_id))
                     .is_some_and(|&since| confirmed_time >= Some((since + timeout).into()))
         };
         let current = self.get_membership();
@@ -55,7 +58,7 @@ impl Leader {
             if next.current.contains(node_id)
                 || followers.iter().any(|other| other.node_id == node_id)
                 || lost_ids.contains(&node_id)
-                || (process.is_none() && is_expired(node_id))
+                || (process.is_none() && is_expired(peer))
             {
                 continue;
             }
