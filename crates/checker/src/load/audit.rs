@@ -119,7 +119,7 @@ pub fn read_markers(recorder: &Recorder, markers: &[String]) -> Result<()> {
 pub fn read_final_state(recorder: &Recorder) -> Result<()> {
     wait_for_recovery(recorder)?;
     let pages = Mutex::default();
-    let digests = thread::scope(|scope| {
+    let mut digests = thread::scope(|scope| {
         let spawn_reader = |node| {
             let pages = &pages;
             scope.spawn(move || {
@@ -133,10 +133,17 @@ pub fn read_final_state(recorder: &Recorder) -> Result<()> {
             .map(super::join_thread)
             .collect::<Result<Vec<_>>>()
     })?;
-    ensure!(
-        digests.iter().all(|digest| *digest == digests[0]),
-        "the final digests differ: {digests:?}"
-    );
+    // The primary goes on committing by itself while it builds an index. The history check compares
+    // all digests at equal LSNs, so a repetition hides no difference.
+    let are_equal = wait_until(RECOVERY_TIMEOUT, || {
+        let are_equal = digests.iter().all(|digest| *digest == digests[0]);
+        for (node, digest) in digests.iter_mut().enumerate().filter(|_| !are_equal) {
+            let mut client = recorder.create_client(Target::Node(node));
+            *digest = require_reply(&mut client, &Request::new("DB.DIGEST"))?;
+        }
+        Ok(are_equal)
+    })?;
+    ensure!(are_equal, "the final digests differ: {digests:?}");
     Ok(())
 }
 

@@ -198,7 +198,8 @@ fn verify_names_the_first_and_the_last_key_that_differ() {
     original.kill();
     let mut copy = Node::new(original.disk.take_snapshot(), "");
     let commits = ["DELETE t 07/00123", "PUT t 31/00999 1 n 1"];
-    for (operation, node) in commits.into_iter().zip([&mut original, &mut copy]) {
+    // The copy would follow an original that runs at its start.
+    for (operation, node) in commits.into_iter().zip([&mut copy, &mut original]) {
         node.start();
         node.connect()
             .execute_for_number(&format!("COMMIT - {operation}"));
