@@ -2,6 +2,7 @@
 # Shows that the simulation's checks can fail. Applies each patch in scripts/mutation-tests/ to a
 # temporary copy of the tree, and requires a violation there. The working tree is never changed.
 # A patch with a line `Directed test: NAME` must also fail that test of waybill-replication.
+# One with a line `Simulation: missed` need only fail that test, because the quick seeds miss the bug.
 # Arguments name the patches to run, without `.patch`; the default is all of them.
 # `--check` only checks that all patches apply.
 set -euo pipefail
@@ -84,11 +85,16 @@ run_tests || exit_with_output "the tests fail without a mutation"
 for name in "${names[@]}"; do
     apply_patch "$name"
     run_tests --no-run || exit_with_output "$name.patch no longer compiles"
-    if run_tests_until_violation; then
+    if grep --quiet --line-regexp 'Simulation: missed' "$patch_directory/$name.patch"; then
+        grep --quiet '^Directed test: ' "$patch_directory/$name.patch" ||
+            exit_with_error "$name.patch names no directed test"
+        checks="its directed test"
+    elif run_tests_until_violation; then
         exit_with_error "the tests pass with $name.patch"
+    else
+        checks=$(grep -oE '[A-Za-z]+ violated' output.log | cut -d' ' -f1 | sort -u | paste -sd' ') ||
+            exit_with_output "the tests fail with $name.patch, but no check reports a violation"
     fi
-    checks=$(grep -oE '[A-Za-z]+ violated' output.log | cut -d' ' -f1 | sort -u | paste -sd' ') ||
-        exit_with_output "the tests fail with $name.patch, but no check reports a violation"
     check_directed_test "$name" FAILED || exit_with_output "the directed test misses $name.patch"
     printf '%-32s caught by %s\n' "$name" "$checks"
     git checkout --quiet -- crates

@@ -173,14 +173,11 @@ fn voter_that_moves_behind_a_relay_is_logged_at_its_new_address() {
     let options = &mut cluster.machines[2].options;
     (options.advertise_address, options.follow) = (format_new_address(2), Some("1".to_owned()));
     cluster.restart_node(2, None);
+    // It has no direct stream, so it loses its vote and is named as a follower.
     cluster.wait_until(|cluster| {
-        let voters = cluster
-            .get_status(PRIMARY)
-            .membership
-            .unwrap()
-            .current
-            .voters;
-        voters.iter().any(|voter| voter.peer.address == "new-2")
+        let membership = cluster.get_membership(PRIMARY);
+        let addresses = membership.list_members().map(|peer| &peer.address);
+        addresses.eq(["0", "1", "new-2"])
     });
 }
 

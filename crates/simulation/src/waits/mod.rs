@@ -125,7 +125,11 @@ impl Waits {
         for (kind, lost_ids) in cluster.list_required_waits() {
             let reports = statuses.iter().flat_map(|status| &status.wait);
             if let Some(lost_ids) = find_reported_ids(kind, lost_ids, reports) {
-                (self.by_kind.entry(kind)).or_insert_with(|| Wait::new(kind, lost_ids, cluster));
+                // No new follower waits while a later one streams, which has been recorded already.
+                let wait = Wait::new(kind, lost_ids, cluster);
+                if wait.is_kept(kind, cluster, &statuses) {
+                    self.by_kind.entry(kind).or_insert(wait);
+                }
             }
         }
         let is_due = |_: &WaitKind, wait: &mut Wait| now >= wait.started_at + STEP_DELAY;
