@@ -23,7 +23,8 @@ pub enum Invariant {
     NoLoss,
     /// Clients never see two frames with one LSN.
     UniqueLsn,
-    /// A forced promotion gives up only commits that none of its supporters holds.
+    /// A forced promotion gives up only commits that none of its supporters holds, or that an earlier
+    /// one in its history has given up.
     ForcedLoss,
     /// `NoLoss` and `UniqueLsn` also hold for the commits that an asynchronous primary has shown to
     /// no other node. An old or second directory of that primary can break this undetectably.
@@ -247,7 +248,15 @@ impl EpochTree {
         let is_discarded = |end: &LogEnd| {
             let record = &self.records[end.epoch_index];
             let lsn = end.lsn.min(record.exposed_lsn);
-            lsn > record.epoch.first_lsn && !self.is_ancestor(LogEnd { lsn, ..*end }, epoch_index)
+            let is_given_up = self
+                .list_ends(self.records[epoch_index].previous)
+                .any(|earlier| {
+                    self.records[earlier.epoch_index].is_forced
+                        && self.is_later(earlier.epoch_index, end.epoch_index)
+                });
+            lsn > record.epoch.first_lsn
+                && !is_given_up
+                && !self.is_ancestor(LogEnd { lsn, ..*end }, epoch_index)
         };
         let loss = (self.machines.iter())
             .filter(|(_, (term, end))| {

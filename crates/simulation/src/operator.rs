@@ -35,10 +35,15 @@ impl Cluster {
         self.submit_to_primary(command);
     }
 
-    /// Adds removed voters again if the primary has restarted with too few for `--sync-followers`.
+    /// Adds removed voters again if fewer than k followers with a vote are left.
     pub(crate) fn add_missing_voters(&mut self) {
         let lacks_voters = |membership: Membership| {
-            membership.current.sync_follower_count >= membership.current.voters.len()
+            let addresses =
+                (0..self.machines.len()).map(|index| self.world.settings.format_address(index));
+            let addresses = Vec::from_iter(addresses);
+            let voters =
+                (membership.current.list_peers()).filter(|peer| addresses.contains(&peer.address));
+            membership.current.sync_follower_count >= voters.count()
         };
         if self.get_primary_membership().is_some_and(lacks_voters) {
             self.add_removed_voters();
