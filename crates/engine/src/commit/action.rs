@@ -60,11 +60,7 @@ impl BoundAction {
     pub fn get_demand(self, table: &Table) -> RowDemand {
         match self {
             // The old row names the entries to delete.
-            Self::Put(_) | Self::Delete
-                if !table.indexes.is_empty() && !crate::index::has_entry_policy("validated") =>
-            {
-                RowDemand::Value
-            }
+            Self::Put(_) | Self::Delete if !table.indexes.is_empty() => RowDemand::Value,
             Self::Put(_) | Self::Delete | Self::DeleteRange { .. } | Self::CheckColumns(_) => {
                 RowDemand::Nothing
             }

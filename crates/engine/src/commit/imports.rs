@@ -112,35 +112,6 @@ impl ImportPart {
         Ok(())
     }
 
-    /// Under the policy `eager`, deletes the entries that the rows of the part have in `view`.
-    pub fn delete_old_entries(mut self, view: &crate::View) -> Self {
-        if !crate::index::has_entry_policy("eager") {
-            return self;
-        }
-        let (mut deletions, mut buffer, mut keys) = (Vec::new(), Vec::new(), Vec::new());
-        let mut decoder = crate::format::Decoder(&self.records[..self.rows_length]);
-        while let Ok(Record::Row { table, key, value }) = Record::decode(&mut decoder) {
-            keys.extend((!value.is_operand()).then_some((table, key)));
-        }
-        for group in keys.chunks(waybill_store::LOOKUP_BATCH_LENGTH) {
-            let rows = view.get_many(group.iter().copied(), waybill_store::IoMode::Blocking);
-            for (&(table, key), row) in group.iter().zip(rows) {
-                let (Some(table), Ok(Some(row))) = (view.get_schema().get_table(table), row) else {
-                    continue;
-                };
-                for index in table.iter_maintained_indexes() {
-                    if let Ok(Some(entry)) = index.encode_entry(key, row.get_value(), &mut buffer) {
-                        let (index, key, value) = (index.id, entry.key, None);
-                        Record::IndexEntry { index, key, value }.encode(&mut deletions);
-                    }
-                }
-            }
-        }
-        self.records
-            .splice(self.rows_length..self.rows_length, deletions);
-        self
-    }
-
     /// Returns the memory that the part occupies.
     pub(super) fn get_size_bytes(&self) -> usize {
         self.records.capacity()

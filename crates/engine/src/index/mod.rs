@@ -78,10 +78,3 @@ impl Index {
         !matches!(self.status.state, IndexState::Failed(_))
     }
 }
-
-/// Returns whether `WAYBILL_ENTRY_POLICY` is `name`: `validated` or `eager`. For one experiment.
-pub(crate) fn has_entry_policy(name: &str) -> bool {
-    static POLICY: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("WAYBILL_ENTRY_POLICY").unwrap_or_default());
-    *POLICY == name
-}

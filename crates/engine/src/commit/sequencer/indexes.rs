@@ -94,15 +94,13 @@ impl Sequencer {
             // A commit that was bound before the index existed has not read the row.
             let is_known = slot.demand == RowDemand::Value
                 || (slot.demand == RowDemand::Version && old_row.is_none());
-            let keeps_entries = crate::index::has_entry_policy("validated");
-            blind_tables.extend((!is_known || keeps_entries).then_some(table.id));
+            blind_tables.extend((!is_known).then_some(table.id));
             let old_row = (old_row.as_ref().filter(|_| is_known)).map_or(&[][..], |row| &row.1);
             for index in table.iter_maintained_indexes() {
                 if index.has_equal_values([old_row, row]) {
                     continue;
                 }
                 match index.encode_entry(key, old_row, buffer) {
-                    Ok(_) if keeps_entries => {}
                     Ok(Some(entry)) if index.is_unique => {
                         unique_entries.remove_entry(state, index, entry)?;
                     }
