@@ -14,9 +14,12 @@ send_command() {
 
 build_third_index() {
     sleep "${BUILD_AFTER:-15}"
-    local start_seconds=$SECONDS
+    local start_seconds=$SECONDS reply
     send_command INDEX.CREATE - shipments by_scan_count 1 scan_count >/dev/null
-    while send_command INDEX.LIST | grep -qxE 'waiting|building'; do sleep 0.2; done
+    until reply=$(send_command READ FIND shipments INDEX by_scan_count LIMIT 1 2>&1); do
+        [[ $reply == TRYAGAIN* ]] || { echo "the third index was not built: $reply"; return; }
+        sleep 0.2
+    done
     echo "built the third index in $((SECONDS - start_seconds)) s"
 }
 

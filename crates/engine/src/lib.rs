@@ -62,7 +62,7 @@ pub use format::patch::decode_patch;
 pub use format::returned_values::ReturnedValues;
 pub use format::row::{Value, append_column, decode_row, get_column};
 pub use index::{
-    Accuracy, EntryBatch, Index, IndexEntry, IndexState, IndexStatus, append_indexed_prefix,
+    Accuracy, EntryBatch, Index, IndexEntry, IndexState, IndexStatus, Sweep, append_indexed_prefix,
     append_indexed_value,
 };
 pub use leadership::EpochStart;

@@ -123,6 +123,7 @@ impl Catalog {
                 state: IndexState::Waiting,
                 built_row_count: 0,
                 accuracy: Accuracy::Exact,
+                sweep: None,
             },
             created_lsn: 0,
         };

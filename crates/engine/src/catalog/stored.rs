@@ -224,7 +224,7 @@ mod tests {
 
     use super::*;
     use crate::format::schema::SchemaChange;
-    use crate::index::{Accuracy, Index, IndexState, IndexStatus};
+    use crate::index::{Accuracy, Index, IndexState, IndexStatus, Sweep};
 
     fn create_catalog() -> Catalog {
         let create_column = |name: &str| Column {
@@ -243,7 +243,11 @@ mod tests {
         let create_status = |state| IndexStatus {
             state,
             built_row_count: 9,
-            accuracy: Accuracy::Sampled,
+            accuracy: Accuracy::Unswept,
+            sweep: Some(Sweep {
+                next_key: b"entry".into(),
+                result: Accuracy::Sampled,
+            }),
         };
         let create_index = |id: u32, state| {
             let index = Index {

@@ -19,23 +19,22 @@ use crate::{Table, View};
 const MAX_ARENA_BYTES: usize = 128 << 10;
 
 /// What the sequencer does with the rows of an [`IndexWork`].
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum IndexTask {
-    /// Logs their entries. They are all rows from `start_key` up to `next_key`, or to the end.
-    Build {
-        start_key: Vec<u8>,
-        next_key: Option<Vec<u8>>,
-    },
-    /// Deletes their stale entries.
-    Sweep,
-    /// As `Sweep`, and ends a sweep that has read no view below `start_lsn`.
-    FinishSweep { start_lsn: Lsn, accuracy: Accuracy },
+    /// Logs their entries.
+    Build,
+    /// Deletes their stale entries, after which the range has this accuracy.
+    Sweep(Accuracy),
 }
 
 /// Rows that were read at one LSN for the maintenance of an index.
 #[derive(Debug)]
 pub struct IndexWork {
     pub(crate) task: IndexTask,
+    /// The step covers the keys of the table, or for a sweep of the index, from this one on.
+    pub(super) start_key: Vec<u8>,
+    /// The start of the next step, or `None` if this is the last.
+    pub(crate) next_key: Option<Vec<u8>>,
     pub(super) index_id: TableId,
     pub(super) view_lsn: Lsn,
     /// Retains all writes after `view_lsn`.
@@ -47,9 +46,11 @@ pub struct IndexWork {
 
 impl IndexWork {
     /// The view at `view_lsn` must have been taken after `pin`.
-    pub(crate) fn new(index_id: TableId, view_lsn: Lsn, pin: Arc<()>) -> Self {
+    pub(crate) fn new(index_id: TableId, start_key: &[u8], view_lsn: Lsn, pin: Arc<()>) -> Self {
         Self {
-            task: IndexTask::Sweep,
+            task: IndexTask::Build,
+            start_key: start_key.to_vec(),
+            next_key: None,
             index_id,
             view_lsn,
             _pin: pin,
@@ -96,13 +97,8 @@ impl IndexWork {
         Ok(())
     }
 
-    pub(crate) fn is_full(&self) -> bool {
-        self.arena.len() >= MAX_ARENA_BYTES
-    }
-
-    /// Returns whether the sequencer would have nothing to log.
-    pub(crate) fn is_empty(&self) -> bool {
-        self.rows.is_empty() && matches!(self.task, IndexTask::Sweep)
+    pub(crate) fn is_full(&self, max_row_count: usize) -> bool {
+        self.rows.len() >= max_row_count || self.arena.len() >= MAX_ARENA_BYTES
     }
 
     pub(super) fn get_size_bytes(&self) -> usize {

@@ -114,7 +114,7 @@ impl Sequencer {
             conflicts: Conflicts::default(),
             executor: Executor::default(),
             imports: OpenImports::default(),
-            index_log: IndexLog::new(state.commit_lsn),
+            index_log: IndexLog::new(),
             deferred: Vec::new(),
             backlog: Backlog::default(),
             uptime_ms: state.commit_ids.uptime_ms,

@@ -1,8 +1,8 @@
 //! The stage that builds indexes and sweeps their stale entries, on the primary.
 //!
 //! A step reads a few rows from a view and submits them as an [`IndexWork`]. The sequencer brings them up
-//! to date as it does the rows of a commit, and logs the entries. A build's position is in the log, so
-//! any later primary continues it. A sweep starts again after a restart.
+//! to date as it does the rows of a commit, and logs the entries. The position of a build or a sweep is in
+//! the log too, so any later primary continues it.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use waybill_store::{IoMode, LOOKUP_BATCH_LENGTH, ReadError, Row, ScanOptions, TableId};
 use waybill_vfs::StorageError;
-use waybill_wal::Lsn;
 
 use super::{Accuracy, EntryBatch, Index, IndexState};
 use crate::commit::{IndexTask, IndexWork};
@@ -20,6 +19,10 @@ use crate::{Database, PendingOutcomes, Table, View, WriteRequest};
 
 /// Bounds the rows that one step of a build reads.
 const MAX_STEP_READ_BYTES: usize = 4 << 20;
+/// A step of a sweep that finds few stale entries passes this many times the rows of a step.
+const MAX_STEP_BATCH_COUNT: usize = 8;
+/// This many indexes can wait for the commit of a step at once.
+const MAX_PENDING_STEP_COUNT: usize = 8;
 /// A sweep reads one in this many of the rows that are not in memory, until one shows a stale entry.
 const COLD_SAMPLE_INTERVAL: usize = 32;
 /// The stage pauses while the store has more than this pressure, so that it slows no commit.
@@ -29,19 +32,13 @@ const MIN_PAUSE: Duration = Duration::from_secs(1);
 /// The pause after a sweep, as a multiple of its duration.
 const SWEEP_PAUSE_RATIO: u32 = 3;
 
-/// One pass over the entries of an index.
-#[derive(Clone)]
-struct Sweep {
-    start_lsn: Lsn,
-    start_time: Duration,
-    next_key: Vec<u8>,
-    /// Whether every entry so far was compared with its row.
-    is_complete: bool,
-}
-
+/// What spaces the steps of one index.
 #[derive(Default)]
-struct IndexProgress {
-    sweep: Option<Sweep>,
+struct Pacing {
+    /// The outcome of the submitted step, which the next one must follow.
+    pending: Option<PendingOutcomes>,
+    /// When this primary took its first step of the current sweep.
+    sweep_start_time: Option<Duration>,
     /// The index gets no step before this.
     resume_time: Duration,
 }
@@ -49,72 +46,71 @@ struct IndexProgress {
 /// The state of [`Stage::MaintainIndexes`](crate::Stage::MaintainIndexes).
 #[derive(Default)]
 pub(crate) struct IndexMaintenance {
-    /// The submitted work, and the progress of its index once it has succeeded.
-    pending: Option<(TableId, IndexProgress, PendingOutcomes)>,
-    progress: BTreeMap<TableId, IndexProgress>,
+    pacings: BTreeMap<TableId, Pacing>,
     /// The indexes take turns.
     last_index_id: TableId,
 }
 
 impl IndexMaintenance {
-    /// Returns `false` while the submitted work has no outcome.
-    fn take_outcome(&mut self, now: Duration) -> bool {
-        let Some((_, _, outcomes)) = &mut self.pending else {
-            return true;
-        };
-        let Poll::Ready(outcomes) =
-            Pin::new(outcomes).poll(&mut Context::from_waker(Waker::noop()))
-        else {
-            return false;
-        };
-        let (index_id, progress, _) = self.pending.take().expect("work is pending");
-        match outcomes[0] {
-            Ok(_) => _ = self.progress.insert(index_id, progress),
-            Err(_) => self.progress.entry(index_id).or_default().resume_time = now + MIN_PAUSE,
-        }
-        true
+    fn count_pending_steps(&self) -> usize {
+        (self
+            .pacings
+            .values()
+            .filter(|pacing| pacing.pending.is_some()))
+        .count()
     }
 
-    /// Returns the next index that needs a step. Builds come before sweeps.
+    fn take_outcomes(&mut self, now: Duration) {
+        for pacing in self.pacings.values_mut() {
+            if let Some(pending) = &mut pacing.pending
+                && let Poll::Ready(outcomes) =
+                    Pin::new(pending).poll(&mut Context::from_waker(Waker::noop()))
+            {
+                pacing.pending = None;
+                if outcomes[0].is_err() {
+                    pacing.resume_time = now + MIN_PAUSE;
+                }
+            }
+        }
+    }
+
+    /// Returns the next index that needs a step, and the key at which that starts. Builds come first.
     fn choose_index<'a>(
         &mut self,
         view: &'a View,
         now: Duration,
-    ) -> Option<(&'a Table, &'a Index)> {
+    ) -> Option<(&'a Table, &'a Index, &'a [u8])> {
         let catalog = view.get_schema();
-        self.progress
-            .retain(|&id, _| catalog.get_index(id).is_some());
-        let candidates = catalog
-            .iter_maintained_indexes()
-            .filter_map(|(table, index)| {
-                let is_sweep = match (&index.status.state, index.status.accuracy) {
-                    (IndexState::Building(_), _) => false,
-                    (IndexState::Ready, Accuracy::Unswept) => true,
-                    _ => return None,
-                };
-                let is_due =
-                    (self.progress.get(&index.id)).is_none_or(|entry| entry.resume_time <= now);
-                is_due.then_some((
-                    (is_sweep, index.id <= self.last_index_id, index.id),
-                    table,
-                    index,
-                ))
-            });
-        let (_, table, index) = candidates.min_by_key(|candidate| candidate.0)?;
-        self.last_index_id = index.id;
-        Some((table, index))
+        self.pacings.retain(|&id, _| catalog.has_index(id));
+        let is_due = |id| {
+            (self.pacings.get(&id))
+                .is_none_or(|pacing| pacing.pending.is_none() && pacing.resume_time <= now)
+        };
+        let candidate = (catalog.iter_maintained_indexes())
+            .filter(|(_, index)| is_due(index.id))
+            .filter_map(|(table, index)| Some((table, index, index.status.get_next_key()?)))
+            .min_by_key(|(_, index, _)| {
+                (
+                    index.status.state == IndexState::Ready,
+                    index.id <= self.last_index_id,
+                    index.id,
+                )
+            })?;
+        self.last_index_id = candidate.1.id;
+        Some(candidate)
     }
 }
 
 impl Database {
     pub(crate) fn run_index_maintenance(&self) -> Result<bool, StorageError> {
         let mut maintenance = self.index_maintenance.lock();
-        if maintenance.pending.is_none() && !self.load_view().get_schema().has_indexes() {
+        if !self.load_view().get_schema().has_indexes() || !self.is_primary() {
+            *maintenance = IndexMaintenance::default();
             return Ok(false);
         }
         let now = self.clock.get_monotonic_time();
-        if !maintenance.take_outcome(now)
-            || !self.is_primary()
+        maintenance.take_outcomes(now);
+        if maintenance.count_pending_steps() >= MAX_PENDING_STEP_COUNT
             || self.get_disk_refusal().is_some()
             || self.store.get_pressure() > MAX_STORE_PRESSURE
         {
@@ -122,37 +118,40 @@ impl Database {
         }
         let pin = self.pipeline.prefetch_pins.load_full();
         let view = self.get_view();
-        let Some((table, index)) = maintenance.choose_index(&view, now) else {
+        let Some((table, index, start_key)) = maintenance.choose_index(&view, now) else {
             return Ok(false);
         };
         let mut step = Step {
-            work: IndexWork::new(index.id, view.get_lsn(), pin),
+            work: IndexWork::new(index.id, start_key, view.get_lsn(), pin),
             row_count: self.options.index_step_row_count,
             view: &view,
             table,
             index,
             buffer: Vec::new(),
         };
-        let progress = maintenance.progress.entry(index.id).or_default();
-        let result = match &index.status.state {
-            IndexState::Building(start_key) => step.read_unbuilt_rows(start_key),
-            _ => step.continue_sweep(progress.sweep.clone(), now),
+        let pacing = maintenance.pacings.entry(index.id).or_default();
+        let is_sweep = index.status.state == IndexState::Ready;
+        let result = match is_sweep {
+            true => step.continue_sweep(start_key),
+            false => step.read_unbuilt_rows(start_key),
         };
-        let next_progress = result
-            .map_err(ReadError::into_storage_error)
-            .inspect_err(|_| progress.resume_time = now + MIN_PAUSE)?;
-        if step.work.is_empty() {
-            *progress = next_progress;
-        } else {
-            let outcomes = self.submit(WriteRequest::MaintainIndex(Box::new(step.work)));
-            maintenance.pending = Some((index.id, next_progress, outcomes));
+        (result.map_err(ReadError::into_storage_error))
+            .inspect_err(|_| pacing.resume_time = now + MIN_PAUSE)?;
+        if is_sweep {
+            let duration = now - *pacing.sweep_start_time.get_or_insert(now);
+            if step.work.next_key.is_none() {
+                pacing.sweep_start_time = None;
+                pacing.resume_time = now + MIN_PAUSE.max(duration * SWEEP_PAUSE_RATIO);
+            }
         }
+        let outcomes = self.submit(WriteRequest::MaintainIndex(Box::new(step.work)));
+        pacing.pending = Some(outcomes);
         Ok(true)
     }
 
     /// Returns whether the stage waits for the sequencer, which does not wake it.
     pub(crate) fn has_pending_index_work(&self) -> bool {
-        self.index_maintenance.lock().pending.is_some()
+        self.index_maintenance.lock().count_pending_steps() > 0
     }
 }
 
@@ -166,7 +165,7 @@ struct Step<'a> {
 }
 
 impl Step<'_> {
-    fn read_unbuilt_rows(&mut self, start_key: &[u8]) -> Result<IndexProgress, ReadError> {
+    fn read_unbuilt_rows(&mut self, start_key: &[u8]) -> Result<(), ReadError> {
         // The sequencer looks up each entry of a unique index.
         let max_row_count = self
             .row_count
@@ -176,20 +175,17 @@ impl Step<'_> {
             limit: max_row_count + 1,
             ..ScanOptions::ALL
         };
-        let (mut next_key, mut row_count, mut read_bytes) = (None, 0, 0);
+        let mut read_bytes = 0;
         self.view.scan(
             self.table.id,
             scan,
             IoMode::Blocking,
             |key, version, row| {
-                if row_count == max_row_count
-                    || read_bytes >= MAX_STEP_READ_BYTES
-                    || self.work.is_full()
-                {
-                    next_key = Some(key.to_vec());
+                if read_bytes >= MAX_STEP_READ_BYTES || self.work.is_full(max_row_count) {
+                    self.work.next_key = Some(key.to_vec());
                     return ControlFlow::Break(());
                 }
-                (row_count, read_bytes) = (row_count + 1, read_bytes + row.len());
+                read_bytes += row.len();
                 (self.work).add_row((self.table, self.index), key, Some((version, row)), &[]);
                 ControlFlow::Continue(())
             },
@@ -197,51 +193,30 @@ impl Step<'_> {
         if self.index.is_unique {
             self.work.load_unique_entries(self.view, self.index)?;
         }
-        self.work.task = IndexTask::Build {
-            start_key: start_key.to_vec(),
-            next_key,
-        };
-        Ok(IndexProgress::default())
+        Ok(())
     }
 
-    fn continue_sweep(
-        &mut self,
-        sweep: Option<Sweep>,
-        now: Duration,
-    ) -> Result<IndexProgress, ReadError> {
-        let mut sweep = sweep.unwrap_or(Sweep {
-            start_lsn: self.view.get_lsn(),
-            start_time: now,
-            next_key: Vec::new(),
-            is_complete: true,
-        });
-        let scan = ScanOptions {
-            lower: &sweep.next_key,
-            limit: self.row_count,
-            ..ScanOptions::ALL
-        };
-        let mut batch = EntryBatch::default();
-        let has_more =
-            batch.load_entries(self.view, (self.table, self.index), scan, IoMode::Blocking)?;
-        sweep.is_complete &= self.find_stale_entries(&batch)?;
-        if has_more {
-            sweep.next_key = [batch.get_entry_key(batch.get_entry_count() - 1), &[0]].concat();
-            return Ok(IndexProgress {
-                sweep: Some(sweep),
-                resume_time: now,
-            });
+    fn continue_sweep(&mut self, start_key: &[u8]) -> Result<(), ReadError> {
+        let (mut batch, mut accuracy) = (EntryBatch::default(), Accuracy::Exact);
+        for _ in 0..MAX_STEP_BATCH_COUNT {
+            let scan = ScanOptions {
+                lower: self.work.next_key.as_deref().unwrap_or(start_key),
+                limit: self.row_count,
+                ..ScanOptions::ALL
+            };
+            let has_more =
+                batch.load_entries(self.view, (self.table, self.index), scan, IoMode::Blocking)?;
+            if !self.find_stale_entries(&batch)? {
+                accuracy = Accuracy::Sampled;
+            }
+            let get_next_key = || [batch.get_entry_key(batch.get_entry_count() - 1), &[0]].concat();
+            self.work.next_key = has_more.then(get_next_key);
+            if !has_more || self.work.is_full(self.row_count.div_ceil(2)) {
+                break;
+            }
         }
-        self.work.task = IndexTask::FinishSweep {
-            start_lsn: sweep.start_lsn,
-            accuracy: match sweep.is_complete {
-                true => Accuracy::Exact,
-                false => Accuracy::Sampled,
-            },
-        };
-        Ok(IndexProgress {
-            sweep: None,
-            resume_time: now + MIN_PAUSE.max((now - sweep.start_time) * SWEEP_PAUSE_RATIO),
-        })
+        self.work.task = IndexTask::Sweep(accuracy);
+        Ok(())
     }
 
     /// Adds the stale entries of `batch` to the work. Returns whether it has compared all entries.

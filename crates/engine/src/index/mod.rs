@@ -45,6 +45,17 @@ pub struct IndexStatus {
     pub built_row_count: u64,
     /// Whether there can be stale entries.
     pub accuracy: Accuracy,
+    /// The unfinished sweep of an [`Accuracy::Unswept`] index.
+    pub sweep: Option<Sweep>,
+}
+
+/// One pass over the entries of an index, which deletes the stale ones.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Sweep {
+    /// It has passed the entries below this key.
+    pub next_key: Vec<u8>,
+    /// The best accuracy with which it can still end.
+    pub result: Accuracy,
 }
 
 /// The stages of the life of an index. Commits maintain its entries in all but [`Self::Failed`].
@@ -60,15 +71,29 @@ pub enum IndexState {
     Failed(String),
 }
 
-/// What is known about the stale entries of an index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What is known about the stale entries of an index, from the most to the least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Accuracy {
     /// There are none.
     Exact,
-    /// No complete sweep has followed the last blind change.
-    Unswept,
-    /// One has, but it has compared only samples of the rows that were not in memory.
+    /// A sweep has followed the last blind change, but has compared only samples of the rows that were
+    /// not in memory.
     Sampled,
+    /// No whole sweep has followed the last blind change.
+    Unswept,
+}
+
+impl IndexStatus {
+    /// Returns the key at which the build, or else the sweep, continues. `None` means that neither is due.
+    pub(crate) fn get_next_key(&self) -> Option<&[u8]> {
+        match (&self.state, self.accuracy) {
+            (IndexState::Building(key), _) => Some(key),
+            (IndexState::Ready, Accuracy::Unswept) => {
+                Some(self.sweep.as_ref().map_or(&[], |sweep| &sweep.next_key))
+            }
+            _ => None,
+        }
+    }
 }
 
 impl Index {

@@ -9,6 +9,7 @@ use waybill_engine::{
 };
 use waybill_protocol::FeedCursor;
 use waybill_store::{IoMode, ScanOptions};
+use waybill_wal::{BatchBuilder, FrameKind};
 
 use crate::harness::{Pending, Primary, generate_puts};
 use crate::pages::{assert_pages_match, generate_bounds, generate_condition, generate_text};
@@ -187,6 +188,33 @@ fn sweep_keeps_an_entry_that_is_true_again_and_is_not_exact_after_a_later_blind_
     assert_eq!(inspect_index(&primary).0.accuracy, Accuracy::Unswept);
     run_sweeps(&primary);
     assert_eq!(inspect_index(&primary).1, 2);
+}
+
+#[test]
+fn sweep_continues_after_a_restart_and_remembers_a_blind_change_behind_it() {
+    for (blind_change, expected) in [
+        (None, (Accuracy::Exact, 0)),
+        (
+            Some("PUTIFABSENT t a 1 n -1 DELETE t a"),
+            (Accuracy::Unswept, 1),
+        ),
+    ] {
+        let primary = create_primary();
+        primary.commit("INDEX.CREATE - t i 1 n");
+        primary.commit("COMMIT - PUT t a 1 n 1 PUT t b 1 n 2 PUT t c 1 n 3 PUT t d 1 n 4");
+        let import_id = blind_change.map(|operations| primary.stage_import(operations));
+        execute_alone(&primary, "COMMIT - DELETERANGE t a z");
+        assert!(primary.run_stages(&[Stage::MaintainIndexes]));
+        run_pipeline(&primary);
+        if let Some(import_id) = import_id {
+            execute_alone(&primary, &format!("COMMIT - IMPORT {import_id} 1"));
+        }
+        let primary = primary.restart_after_power_loss();
+        let (status, entry_count) = inspect_index(&primary);
+        assert_eq!((status.accuracy, entry_count), expected);
+        run_sweeps(&primary);
+        assert_eq!(inspect_index(&primary).1, 0);
+    }
 }
 
 #[test]
@@ -414,4 +442,48 @@ fn feed_has_no_entries_builds_or_sweeps() {
         .read_feed(FeedCursor::After(lsn), &mut counts))
     .unwrap();
     assert_eq!(counts.0, [0, 1, 1, 0]);
+}
+
+#[test]
+fn digest_reports_a_missing_entry_and_a_stale_one_in_an_exact_index() {
+    let [put_kind, delete_kind] = [16, 17];
+    for (kind, row_key, is_exact, expected) in [
+        (
+            delete_kind,
+            b'a',
+            true,
+            Some("0 entries for 1 indexed rows"),
+        ),
+        (
+            delete_kind,
+            b'a',
+            false,
+            Some("0 entries for 1 indexed rows"),
+        ),
+        (put_kind, b'b', true, Some("2 entries for 1 indexed rows")),
+        (put_kind, b'b', false, None),
+    ] {
+        let primary = create_primary();
+        primary.commit("INDEX.CREATE - t i 1 s");
+        primary.commit("COMMIT - PUT t a 1 s x");
+        if !is_exact {
+            execute_alone(&primary, "COMMIT - DELETERANGE t y z");
+        }
+        let database = &primary.database;
+        database.end_epoch();
+        // The header has no flags, and 0 for both times. The index has the id 2.
+        let record = [kind, 2, 4, b'x', 0, b'/', row_key, 0];
+        let mut builder = BatchBuilder::new(database.get_appended_position());
+        builder.append(
+            FrameKind::Commit,
+            &[&[0; 10], &record[..7 + usize::from(kind == put_kind)]],
+        );
+        database.append_frames(builder.take_batch());
+        primary.clock.advance(1);
+        run_pipeline(&primary);
+        match (compute_digest(&database.get_view()), expected) {
+            (Err(error), Some(expected)) => assert_contains(&error.to_string(), expected),
+            (result, expected) => assert!(result.is_ok() && expected.is_none(), "{result:?}"),
+        }
+    }
 }

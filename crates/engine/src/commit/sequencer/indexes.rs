@@ -18,14 +18,13 @@ use crate::commit::unique_entries::{SequencedState, UniqueEntries};
 use crate::format::payload::{CommitHeader, append_commit};
 use crate::format::record::Record;
 use crate::format::schema::SchemaChange;
-use crate::index::{Accuracy, Index, IndexEntry, IndexState, IndexStatus};
+use crate::index::{Accuracy, Index, IndexEntry, IndexState, IndexStatus, Sweep};
 
 /// What one sequencer knows about the indexes, beyond the catalog.
 pub(super) struct IndexLog {
-    /// For each indexed table, an LSN that only the views with its last blind change reach.
+    /// For each indexed table, an LSN that only the views with its last blind change reach. Work from a
+    /// view that lacks a commit of an earlier epoch is refused anyway.
     blind_change_lsns: BTreeMap<TableId, Lsn>,
-    /// That LSN for the blind changes of earlier epochs.
-    initial_lsn: Lsn,
     may_have_waiting_index: bool,
     /// Reused for each commit.
     records: Vec<u8>,
@@ -33,15 +32,18 @@ pub(super) struct IndexLog {
 }
 
 impl IndexLog {
-    /// `commit_lsn` is the last commit before the epoch.
-    pub fn new(commit_lsn: Lsn) -> Self {
+    pub fn new() -> Self {
         Self {
             blind_change_lsns: BTreeMap::new(),
-            initial_lsn: commit_lsn,
             may_have_waiting_index: true,
             records: Vec::new(),
             buffer: Vec::new(),
         }
+    }
+
+    /// Returns whether the view at `lsn` may lack a blind change of `table`.
+    fn has_blind_change_after(&self, table: TableId, lsn: Lsn) -> bool {
+        (self.blind_change_lsns.get(&table)).is_some_and(|&change_lsn| lsn < change_lsn)
     }
 }
 
@@ -157,15 +159,14 @@ impl Sequencer {
         let Some(table) = table.filter(|table| !table.indexes.is_empty()) else {
             return;
         };
-        let indexes = table.iter_maintained_indexes();
-        let changes =
-            (indexes.filter(|index| index.status.accuracy != Accuracy::Unswept)).map(|index| {
-                let status = IndexStatus {
-                    accuracy: Accuracy::Unswept,
-                    ..index.status.clone()
-                };
-                (index.id, status)
-            });
+        let changes = table.iter_maintained_indexes().filter_map(|index| {
+            let mut status = index.status.clone();
+            status.accuracy = Accuracy::Unswept;
+            if let Some(sweep) = &mut status.sweep {
+                sweep.result = Accuracy::Unswept;
+            }
+            (status != index.status).then_some((index.id, status))
+        });
         self.log_index_changes(input, Vec::new(), changes.collect());
         let lsns = &mut self.index_log.blind_change_lsns;
         lsns.retain(|&id, _| self.catalog.get_table(id).is_some());
@@ -253,8 +254,9 @@ impl Sequencer {
         let (table, index) = (self.catalog.get_index(work.index_id))
             .filter(|_| self.recent_writes.can_reconcile(work.view_lsn))
             .ok_or_else(reject)?;
-        if let IndexTask::Build { start_key, .. } = &work.task
-            && !matches!(&index.status.state, IndexState::Building(key) if key == start_key)
+        let is_building = matches!(index.status.state, IndexState::Building(_));
+        if is_building != (work.task == IndexTask::Build)
+            || index.status.get_next_key() != Some(&work.start_key)
         {
             return Err(reject());
         }
@@ -270,7 +272,7 @@ impl Sequencer {
             let key = slot.key.get_bytes(&work.arena);
             let row = (self.recent_writes).reconcile(slot, &work.arena, work.view_lsn, None)?;
             let row = row.as_ref().map_or(&[][..], |row| &row.1);
-            if !matches!(work.task, IndexTask::Build { .. }) {
+            if !is_building {
                 let stale_key = stale_key.get_bytes(&work.arena);
                 if index.is_entry_of_row(stale_key, key, row, buffer) {
                     continue;
@@ -314,28 +316,32 @@ impl Sequencer {
                 result => result?,
             }
         }
-        match &work.task {
-            IndexTask::Build { next_key, .. } => {
-                status.state = (next_key.clone()).map_or(IndexState::Ready, IndexState::Building);
-                status.built_row_count += work.rows.len() as u64;
+        let next_key = work.next_key.clone();
+        match work.task {
+            IndexTask::Build => {
                 if next_key.is_none() {
                     tracing::info!(table = table.name, index = index.name, "index built");
                 }
+                status.state = next_key.map_or(IndexState::Ready, IndexState::Building);
+                status.built_row_count += work.rows.len() as u64;
             }
-            &IndexTask::FinishSweep {
-                start_lsn,
-                accuracy,
-            } => {
-                let IndexLog {
-                    blind_change_lsns,
-                    initial_lsn,
-                    ..
-                } = &self.index_log;
-                if start_lsn >= *blind_change_lsns.get(&table.id).unwrap_or(initial_lsn) {
-                    status.accuracy = accuracy;
+            IndexTask::Sweep(accuracy) => {
+                // From its first logged step on, a blind change marks the sweep itself.
+                let result = accuracy.max(match status.sweep.take() {
+                    Some(sweep) => sweep.result,
+                    None if self
+                        .index_log
+                        .has_blind_change_after(table.id, work.view_lsn) =>
+                    {
+                        Accuracy::Unswept
+                    }
+                    None => Accuracy::Exact,
+                });
+                match next_key {
+                    Some(next_key) => status.sweep = Some(Sweep { next_key, result }),
+                    None => status.accuracy = result,
                 }
             }
-            IndexTask::Sweep => {}
         }
         unique_entries.encode_records(&mut records);
         let changes = Vec::from_iter((status != index.status).then_some((index.id, status)));

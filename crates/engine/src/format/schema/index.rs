@@ -3,7 +3,7 @@
 use prost::{Message, Oneof};
 
 use crate::format::FormatError;
-use crate::index::{Accuracy, Index, IndexState, IndexStatus};
+use crate::index::{Accuracy, Index, IndexState, IndexStatus, Sweep};
 
 #[derive(Clone, Message)]
 pub struct StoredIndex {
@@ -29,6 +29,30 @@ pub struct StoredIndexStatus {
     built_row_count: u64,
     #[prost(uint32, tag = "6")]
     accuracy: u32,
+    #[prost(message, optional, tag = "7")]
+    sweep: Option<StoredSweep>,
+}
+
+#[derive(Clone, Message)]
+struct StoredSweep {
+    #[prost(bytes = "vec", tag = "1")]
+    next_key: Vec<u8>,
+    #[prost(uint32, tag = "2")]
+    result: u32,
+}
+
+fn encode_accuracy(accuracy: Accuracy) -> u32 {
+    match accuracy {
+        Accuracy::Exact => 1,
+        Accuracy::Unswept => 2,
+        Accuracy::Sampled => 3,
+    }
+}
+
+fn decode_accuracy(number: u32) -> Result<Accuracy, FormatError> {
+    let mut variants = [Accuracy::Exact, Accuracy::Sampled, Accuracy::Unswept].into_iter();
+    (variants.find(|&accuracy| encode_accuracy(accuracy) == number))
+        .ok_or_else(|| FormatError::invalid(format_args!("unknown accuracy {number} of an index")))
 }
 
 #[derive(Clone, Oneof)]
@@ -81,11 +105,11 @@ impl From<&IndexStatus> for StoredIndexStatus {
                 IndexState::Failed(reason) => StoredState::Failed(reason),
             }),
             built_row_count: status.built_row_count,
-            accuracy: match status.accuracy {
-                Accuracy::Exact => 1,
-                Accuracy::Unswept => 2,
-                Accuracy::Sampled => 3,
-            },
+            accuracy: encode_accuracy(status.accuracy),
+            sweep: status.sweep.as_ref().map(|sweep| StoredSweep {
+                next_key: sweep.next_key.clone(),
+                result: encode_accuracy(sweep.result),
+            }),
         }
     }
 }
@@ -94,7 +118,10 @@ impl TryFrom<StoredIndexStatus> for IndexStatus {
     type Error = FormatError;
 
     fn try_from(stored: StoredIndexStatus) -> Result<Self, FormatError> {
-        let reject = || FormatError::invalid("unknown status of an index");
+        let reject = || FormatError::invalid("unknown state of an index");
+        let decode_sweep = |StoredSweep { next_key, result }| {
+            decode_accuracy(result).map(|result| Sweep { next_key, result })
+        };
         Ok(Self {
             state: match stored.state.ok_or_else(reject)? {
                 StoredState::Waiting(()) => IndexState::Waiting,
@@ -103,12 +130,8 @@ impl TryFrom<StoredIndexStatus> for IndexStatus {
                 StoredState::Failed(reason) => IndexState::Failed(reason),
             },
             built_row_count: stored.built_row_count,
-            accuracy: match stored.accuracy {
-                1 => Accuracy::Exact,
-                2 => Accuracy::Unswept,
-                3 => Accuracy::Sampled,
-                _ => return Err(reject()),
-            },
+            accuracy: decode_accuracy(stored.accuracy)?,
+            sweep: stored.sweep.map(decode_sweep).transpose()?,
         })
     }
 }
