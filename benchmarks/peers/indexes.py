@@ -40,6 +40,7 @@ INDEXES = {
     "by_depot": ["depot", "status"],
     "by_idle_time": ["idle_since"],
 }
+UNIQUE_INDEX = "by_order"
 # Each question that returns rows: an index and the values of its columns.
 ROW_QUESTIONS = {
     "small_customer": ("by_customer", ["C0500"]),
@@ -174,7 +175,7 @@ class Waybill:
 
     def create_indexes(self) -> None:
         for name, columns in INDEXES.items():
-            self.client.create_index(SHIPMENTS, name, *columns)
+            self.client.create_index(SHIPMENTS, name, *columns, unique=name == UNIQUE_INDEX)
 
     def run_scans(self, seconds: int) -> float:
         options = self.options
@@ -251,7 +252,8 @@ class Postgres:
         """Like Waybill's, they build beside writes and omit the rows with a null."""
         for name, columns in INDEXES.items():
             definition = f"({', '.join(columns)}) WHERE {columns[0]} IS NOT NULL"
-            self.connection.execute(f"CREATE INDEX CONCURRENTLY {name} ON shipments {definition}")
+            kind = "UNIQUE INDEX" if name == UNIQUE_INDEX else "INDEX"
+            self.connection.execute(f"CREATE {kind} CONCURRENTLY {name} ON shipments {definition}")
 
     def run_scans(self, seconds: int) -> float:
         options = self.options

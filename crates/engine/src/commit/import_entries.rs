@@ -7,6 +7,7 @@ use waybill_protocol::Error;
 use waybill_protocol::limits::MAX_INDEX_ENTRY_BYTES;
 use waybill_store::EntryValue;
 
+use super::import_inserts::PartInserts;
 use crate::catalog::Catalog;
 use crate::format::Decoder;
 use crate::format::operand::Operand;
@@ -17,8 +18,14 @@ use crate::index::{Index, IndexEntry};
 
 const VALID_RECORD_REASON: &str = "the part was encoded by this process";
 
-/// Returns the encoded entries of `records`, which have one row for each operation of a part.
-pub(super) fn encode_imported_entries(catalog: &Catalog, records: &[u8]) -> Result<Vec<u8>, Error> {
+/// Returns the encoded entries of `records`, which have one row for each operation of a part. Those
+/// of unique indexes also replace the ones in `inserts`.
+pub(super) fn encode_imported_entries(
+    catalog: &Catalog,
+    records: &[u8],
+    inserts: &mut PartInserts,
+) -> Result<Vec<u8>, Error> {
+    inserts.clear_unique_entries();
     let (mut entries, mut buffer) = (Vec::new(), Vec::new());
     let mut decoder = Decoder(if catalog.has_indexes() { records } else { &[] });
     let mut operation_index = 0;
@@ -30,7 +37,10 @@ pub(super) fn encode_imported_entries(catalog: &Catalog, records: &[u8]) -> Resu
             for index in table.iter_maintained_indexes() {
                 let entry = encode_entry(index, key, value, &mut buffer)
                     .map_err(|error| error.at_row(operation_index, table.name.as_bytes(), key))?;
-                if let Some(IndexEntry { key, value }) = entry {
+                if let Some(entry @ IndexEntry { key, value }) = entry {
+                    if index.is_unique {
+                        inserts.add_unique_entry(index.id, entry);
+                    }
                     let (index, value) = (index.id, Some(value));
                     Record::IndexEntry { index, key, value }.encode(&mut entries);
                 }
@@ -53,7 +63,7 @@ fn encode_entry<'a>(
     value: EntryValue<&[u8]>,
     buffer: &'a mut Vec<u8>,
 ) -> Result<Option<IndexEntry<'a>>, Error> {
-    let entry = match value {
+    Ok(match value {
         EntryValue::Delete => None,
         EntryValue::Put(row) => index.encode_entry(key, row, buffer)?,
         EntryValue::Merge(operand) => match Operand::decode(operand).expect(VALID_RECORD_REASON) {
@@ -72,14 +82,7 @@ fn encode_entry<'a>(
             }
             operand => unreachable!("an import has no {operand:?}"),
         },
-    };
-    if entry.is_some() && index.is_unique {
-        return Err(Error::invalid(format_args!(
-            "an import cannot set the columns of the unique index {}; use commits, or create the index after the import",
-            index.name
-        )));
-    }
-    Ok(entry)
+    })
 }
 
 fn encode_patched_entry<'a>(

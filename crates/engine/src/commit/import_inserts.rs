@@ -4,15 +4,19 @@
 //! view, and from then on compares each written row with the hashes of the keys. So it never waits for
 //! a lookup of all keys, and the log has only plain rows, for which replay reads nothing.
 
+mod unique;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hashbrown::HashTable;
 use waybill_protocol::{Error, ErrorCode, Quoted, RowAction};
-use waybill_store::{IoMode, TableId};
+use waybill_store::{IoMode, ReadError, TableId};
 use waybill_wal::Lsn;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::unique::Duplicate;
+use super::Span;
 use super::batch::{RowDemand, RowSlot};
 use super::recent_writes::RecentWrites;
 use crate::{Catalog, View, convert_storage_error};
@@ -28,6 +32,8 @@ pub(crate) struct PartInserts {
     arena: Vec<u8>,
     /// The inserted rows.
     slots: Vec<RowSlot>,
+    /// The entries of unique indexes, each with the key of its row.
+    unique_entries: Vec<(RowSlot, Span)>,
     /// The tables in which the part may create rows without `INSERT`.
     unchecked_tables: BTreeSet<TableId>,
     lookup: Option<Lookup>,
@@ -38,8 +44,7 @@ struct Lookup {
     lsn: Lsn,
     /// Retains all writes after `lsn`.
     _pin: Arc<()>,
-    /// The index of the first slot whose row exists.
-    existing_index: Result<Option<usize>, Error>,
+    conflict: Result<Option<Conflict>, Error>,
 }
 
 impl PartInserts {
@@ -60,11 +65,13 @@ impl PartInserts {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.slots.is_empty()
+        self.slots.is_empty() && self.unique_entries.is_empty()
     }
 
     pub(super) fn get_size_bytes(&self) -> usize {
-        self.arena.capacity() + self.slots.capacity() * size_of::<RowSlot>()
+        self.arena.capacity()
+            + self.slots.capacity() * size_of::<RowSlot>()
+            + self.unique_entries.capacity() * size_of::<(RowSlot, Span)>()
     }
 
     fn iter_keys(&self) -> impl Iterator<Item = (TableId, &[u8])> {
@@ -73,45 +80,56 @@ impl PartInserts {
 
     /// Looks the rows up in `view`, which must have been taken after `pin`. Blocks on the disk.
     pub(crate) fn look_up_rows(&mut self, pin: Arc<()>, view: &View) {
-        // The sequencer refuses a part whose table is dropped.
-        let keys = (self.iter_keys().enumerate()).filter(|(_, (table, _))| view.has_table(*table));
-        let mut results = keys.map(|(index, (table, key))| {
-            Ok(view.get(table, key, IoMode::Blocking)?.map(|_| index))
-        });
-        let existing_index = (results.find_map(Result::transpose).transpose()).map_err(
-            |error: waybill_store::ReadError| convert_storage_error(&error.into_storage_error()),
-        );
-        drop(results);
+        let conflict = self.look_up_conflict(view);
         self.lookup = Some(Lookup {
             lsn: view.get_lsn(),
             _pin: pin,
-            existing_index,
+            conflict: conflict.map_err(|error| convert_storage_error(&error.into_storage_error())),
         });
     }
 
-    /// Returns an inserted row that exists now, or that existed at the lookup.
-    fn find_existing_row(&self, recent_writes: &RecentWrites) -> Result<Option<&RowSlot>, Error> {
+    fn look_up_conflict(&self, view: &View) -> Result<Option<Conflict>, ReadError> {
+        // The sequencer refuses a part whose table is dropped.
+        for (table, key) in self.iter_keys().filter(|(table, _)| view.has_table(*table)) {
+            if view.get(table, key, IoMode::Blocking)?.is_some() {
+                return Ok(Some(Conflict::Row(table, key.into())));
+            }
+        }
+        Ok(self.look_up_duplicate(view)?.map(Conflict::Duplicate))
+    }
+
+    /// Forgets the unique entries, before they are derived for other indexes.
+    pub(super) fn clear_unique_entries(&mut self) {
+        self.unique_entries.clear();
+    }
+
+    /// Returns an inserted row or a duplicate that exists now, or that existed at the lookup.
+    fn find_conflict(&self, recent_writes: &RecentWrites) -> Result<Option<Conflict>, Error> {
         let lookup =
             (self.lookup.as_ref()).filter(|lookup| recent_writes.can_reconcile(lookup.lsn));
         let lookup = lookup.ok_or_else(|| {
-            let message = "looking up the rows of the part took too long under the current load";
+            let message = "looking up the rows of the part took too long under the current load, or preceded a schema change";
             Error::new(ErrorCode::TryAgain, message)
         })?;
-        if let Some(index) = lookup.existing_index.clone()? {
-            return Ok(Some(&self.slots[index]));
+        if let Some(conflict) = lookup.conflict.clone()? {
+            return Ok(Some(conflict));
         }
         for slot in &self.slots {
             if (recent_writes.reconcile(slot, &self.arena, lookup.lsn, None)?).is_some() {
-                return Ok(Some(slot));
+                return Ok(Some(Conflict::Row(
+                    slot.table,
+                    slot.key.get_bytes(&self.arena).into(),
+                )));
             }
         }
-        Ok(None)
+        Ok((self.find_recent_duplicate(recent_writes, lookup.lsn)?).map(Conflict::Duplicate))
     }
 }
 
 /// Why an import cannot commit.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 enum Conflict {
+    Duplicate(Duplicate),
     Row(TableId, Box<[u8]>),
     /// The keys of that other import are not known.
     Import(TableId, Lsn),
@@ -205,15 +223,12 @@ impl InsertGuards {
         recent_writes: &RecentWrites,
         memory_limit_bytes: u64,
     ) -> Result<(), Error> {
-        if let Some(slot) = part.find_existing_row(recent_writes)? {
-            guard.conflict = Some(Conflict::Row(
-                slot.table,
-                slot.key.get_bytes(&part.arena).into(),
-            ));
+        guard.conflict = part.find_conflict(recent_writes)?;
+        if guard.conflict.is_some() {
             return Ok(());
         }
         let (added_count, max_count) = (
-            part.slots.len() as u64,
+            (part.slots.len() + 2 * part.unique_entries.len()) as u64,
             memory_limit_bytes / MEMORY_BYTES_PER_KEY,
         );
         if self.key_count + added_count > max_count {
@@ -222,7 +237,7 @@ impl InsertGuards {
                 false => ErrorCode::TryAgain,
             };
             let message = format_args!(
-                "the open imports may INSERT {max_count} rows together, one per {MEMORY_BYTES_PER_KEY} bytes of --memory-limit"
+                "the open imports may INSERT {max_count} rows together, one per {MEMORY_BYTES_PER_KEY} bytes of --memory-limit; an entry of a unique index counts as two"
             );
             return Err(Error::new(code, message));
         }
@@ -243,6 +258,7 @@ impl InsertGuards {
         }
         part.iter_keys()
             .for_each(|(table, key)| guard.add_key(table, key));
+        self.add_unique_entries((import_id, guard), part);
         self.key_count += added_count;
         Ok(())
     }
@@ -270,6 +286,7 @@ impl InsertGuards {
             .and_then(|guard| guard.conflict.as_ref())
         {
             None => Ok(()),
+            Some(Conflict::Duplicate(duplicate)) => Err(duplicate.create_error(catalog)),
             Some(Conflict::Row(table, key)) => Err(Error::new(
                 ErrorCode::Conflict,
                 "the row exists",

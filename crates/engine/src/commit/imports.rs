@@ -101,18 +101,23 @@ impl ImportPart {
             records,
             tables,
             tables_with_operands,
-            inserts,
+            inserts: PartInserts::default(),
         };
-        part.update_index_entries(catalog).map(|()| part)
+        part.update_index_entries(catalog, &mut inserts)?;
+        Ok(Self { inserts, ..part })
     }
 
-    fn update_index_entries(&mut self, catalog: &Catalog) -> Result<(), Error> {
+    fn update_index_entries(
+        &mut self,
+        catalog: &Catalog,
+        inserts: &mut PartInserts,
+    ) -> Result<(), Error> {
         let has_changed = |&id: &TableId| {
             (catalog.get_table(id)).is_some_and(|table| table.schema_version > self.entries_version)
         };
         if self.tables.iter().any(has_changed) {
             self.records.truncate(self.rows_length);
-            let entries = encode_imported_entries(catalog, &self.records)?;
+            let entries = encode_imported_entries(catalog, &self.records, inserts)?;
             self.records.reserve_exact(entries.len());
             self.records.extend_from_slice(&entries);
         }
@@ -306,7 +311,7 @@ impl OpenImports {
         input: &SequencerInput<'_>,
     ) -> Result<(), Error> {
         // The pin of the lookups must not wait in the queue.
-        let (inserts, now) = (std::mem::take(&mut part.inserts), input.now);
+        let (mut inserts, now) = (std::mem::take(&mut part.inserts), input.now);
         let ImportPart {
             import_id,
             part_index,
@@ -359,7 +364,7 @@ impl OpenImports {
                 for &table in &part.tables_with_operands {
                     check_operands_are_allowed(catalog, table)?;
                 }
-                part.update_index_entries(catalog)?;
+                part.update_index_entries(catalog, &mut inserts)?;
                 if total_table_count + part.tables.difference(&import.tables).count()
                     > MAX_STAGED_TABLE_COUNT
                 {

@@ -556,7 +556,11 @@ impl Sequencer {
         let records = self.executor.get_records();
         let (first_lsn, commit_lsn) = append_commit(&mut self.builder, header, records);
         if let Some(entries) = unique_entries {
-            entries.record_entries(commit_lsn, &mut self.recent_writes);
+            entries.record_entries(
+                commit_lsn,
+                &mut self.recent_writes,
+                &mut self.imports.insert_guards,
+            );
         }
         if let Some((summary, view)) = header.import.zip(import) {
             self.imports.finish(summary.first_lsn);

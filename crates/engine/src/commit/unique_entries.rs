@@ -12,6 +12,7 @@ use waybill_wal::Lsn;
 
 use super::Span;
 use super::batch::{CommitBatch, RowDemand, RowSlot};
+use super::import_inserts::InsertGuards;
 use super::recent_writes::RecentWrites;
 use crate::format::record::Record;
 use crate::index::{Index, IndexEntry};
@@ -103,10 +104,18 @@ impl UniqueEntries {
         }
     }
 
-    /// Makes the entries, which are logged at `commit_lsn`, visible to later commits.
+    /// Makes the entries, which are logged at `commit_lsn`, visible to later commits and to the open imports.
     #[inline]
-    pub fn record_entries(self, commit_lsn: Lsn, recent_writes: &mut RecentWrites) {
+    pub fn record_entries(
+        self,
+        commit_lsn: Lsn,
+        recent_writes: &mut RecentWrites,
+        guards: &mut InsertGuards,
+    ) {
         for ((index, key), owner) in self.owners {
+            if let Some(value) = owner.as_deref().filter(|_| guards.has_keys()) {
+                guards.record_unique_entry(index, IndexEntry { key: &key, value });
+            }
             let slot = RowSlot::new(&mut Vec::new(), index, &key, RowDemand::Value);
             let image = owner.as_deref().map(|owner| (commit_lsn, owner));
             recent_writes.record_row(&slot, &key, image, commit_lsn);

@@ -124,17 +124,99 @@ fn build_fails_on_a_duplicate_unless_a_commit_removes_it_first() {
     }
 }
 
+fn commit_import(primary: &Primary, import_id: u64) -> String {
+    primary.execute(&format!("COMMIT - IMPORT {import_id} 1"))
+}
+
+fn format_conflict(key: &str, other_row: &str) -> String {
+    format!(
+        "CONFLICT operation=0 table=t key=\"{key}\": {other_row} has the same values in the unique index i"
+    )
+}
+
 #[test]
-fn import_may_change_only_other_columns() {
+fn import_fails_whole_on_a_duplicate_in_the_table_or_in_itself() {
     let primary = create_indexed_primary();
-    for operation in ["PUT t c 1 n 3", "PUTIFABSENT t c 1 n 3", "MERGE t c 1 n 3"] {
-        let reply = primary.execute(&format!("IMPORT.PART 1 0 {operation}"));
-        assert_contains(
-            &reply,
-            "key=\"c\": an import cannot set the columns of the unique index i",
+    for keyword in ["PUT", "PUTIFABSENT", "MERGE", "FILL", "INSERT"] {
+        for (n, other_row) in [(1, "the row \"a\""), (3, "another imported row")] {
+            let import_id = primary.stage_import(&format!("PUT t c 1 n 3 {keyword} t d 1 n {n}"));
+            assert_eq!(
+                commit_import(&primary, import_id),
+                format_conflict("d", other_row)
+            );
+            assert_eq!(primary.execute(&format!("IMPORT.ABORT {import_id}")), "OK");
+        }
+    }
+    assert_eq!(primary.list_rows(), ["a=1", "b=2"]);
+
+    // A row may keep its values, and those of a deleted row are free.
+    execute_alone(&primary, "COMMIT - DELETERANGE t b c");
+    let import_id = execute_alone(&primary, "IMPORT.BEGIN");
+    execute_alone(
+        &primary,
+        &format!("IMPORT.PART {import_id} 0 PUT t a 2 n 1 s x PUT t c 1 n 2 PUT t c 1 n 2"),
+    );
+    primary.commit(&format!("COMMIT - IMPORT {import_id} 1"));
+    assert_eq!(list_indexed_rows(&primary), ["a=1,x", "c=2"]);
+    assert_eq!(
+        primary.execute("COMMIT - PUT t d 1 n 2"),
+        format_conflict("d", "the row \"c\"")
+    );
+}
+
+#[test]
+fn import_conflicts_with_writes_from_its_lookup_to_its_commit() {
+    let primary = create_indexed_primary();
+    let import_id = primary.commit("IMPORT.BEGIN");
+    let part = primary.prepare(&format!("IMPORT.PART {import_id} 0 PUT t c 1 n 3"));
+    primary.commit("COMMIT - PUT t d 1 n 3");
+    assert_eq!(primary.finish(part), "OK");
+    assert_eq!(
+        commit_import(&primary, import_id),
+        format_conflict("c", "the row \"d\"")
+    );
+
+    let import_id = primary.stage_import("PUT t c 1 n 4");
+    primary.commit("COMMIT - INCR t d n 1");
+    assert_eq!(
+        commit_import(&primary, import_id),
+        format_conflict("d", "another imported row")
+    );
+
+    let [first, second, third] =
+        ["e", "f", "e"].map(|key| primary.stage_import(&format!("PUT t {key} 1 n 5")));
+    let reply = primary.execute(&format!("COMMIT - IMPORT {first} 1 PUT t g 1 n 5"));
+    assert_contains(&reply, "operation=1 table=t key=\"g\": the row \"e\"");
+    primary.commit(&format!("COMMIT - IMPORT {first} 1"));
+    assert_eq!(
+        commit_import(&primary, second),
+        format_conflict("f", "another imported row")
+    );
+    primary.commit(&format!("COMMIT - IMPORT {third} 1"));
+    assert_eq!(list_indexed_rows(&primary), ["a=1", "b=2", "d=4", "e=5"]);
+}
+
+#[test]
+fn import_beside_a_build_either_conflicts_or_fails_the_build() {
+    for is_built_first in [false, true] {
+        let primary = create_primary();
+        primary.commit("COMMIT - PUT t a 1 n 1");
+        let import_id = primary.commit("IMPORT.BEGIN");
+        let part = format!("IMPORT.PART {import_id} 0 PUT t b 1 n 1");
+        let outdated_part = primary.prepare(&part);
+        execute_alone(&primary, "INDEX.CREATE - t i 1 n UNIQUE");
+        let mut refusal = Pending(primary.database.submit(outdated_part));
+        assert_eq!(execute_alone(&primary, &part), "OK");
+        assert_contains(&refusal.poll_reply().unwrap(), "TRYAGAIN");
+        if is_built_first {
+            primary.run_until_idle();
+        }
+        let reply = execute_alone(&primary, &format!("COMMIT - IMPORT {import_id} 1"));
+        primary.run_until_idle();
+        assert_eq!(reply.starts_with("CONFLICT"), is_built_first);
+        assert_eq!(
+            inspect_index(&primary).0.state == IndexState::Ready,
+            is_built_first
         );
     }
-    let import_id = primary.stage_import("MERGE t a 1 s x DELETE t b");
-    primary.commit(&format!("COMMIT - IMPORT {import_id} 1 PUT t c 1 n 2"));
-    assert_eq!(list_indexed_rows(&primary), ["a=1,x", "c=2"]);
 }

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use super::Model;
 use super::request::{Index, Request, Value};
 use super::state::{Row, State, Table};
 
@@ -48,6 +49,76 @@ impl State {
                 .iter()
                 .filter(|index| index.is_unique && index.name == name))
             .any(|index| !table.list_duplicates(index).is_empty())
+        })
+    }
+}
+
+/// Returns the key, and the values in `index`, of each operation on `table` in the import of `request`.
+fn list_imported_values<'a>(
+    request: &'a Request,
+    table: &str,
+    index: &Index,
+) -> Vec<(&'a String, Vec<&'a Value>)> {
+    let Request::Commit {
+        import: Some(import),
+        ..
+    } = request
+    else {
+        return Vec::new();
+    };
+    let operations = import
+        .parts
+        .iter()
+        .flatten()
+        .filter(|operation| operation.table == table);
+    let claims = operations.filter_map(|operation| {
+        let columns = operation.action.get_columns()?;
+        let get_value = |name: &&str| Some(&columns.iter().find(|column| column.0 == *name)?.1);
+        Some((
+            &operation.key,
+            index.columns.iter().map(get_value).collect::<Option<_>>()?,
+        ))
+    });
+    claims.collect()
+}
+
+impl Model {
+    /// Returns whether the import of `request` has values of a unique index that another row has had
+    /// since it began, or has in any import.
+    pub(super) fn may_import_duplicate(&self, request: &Request) -> bool {
+        let Request::Commit {
+            import: Some(import),
+            ..
+        } = request
+        else {
+            return false;
+        };
+        let tables = || {
+            self.entries
+                .range(import.id..)
+                .flat_map(|(_, entry)| &entry.state.tables)
+        };
+        let indexes = tables().flat_map(|(name, table)| {
+            table
+                .indexes
+                .iter()
+                .map(move |index| (&index.name, (name, index)))
+        });
+        let indexes = BTreeMap::from_iter(indexes.filter(|(_, (_, index))| index.is_unique));
+        indexes.into_values().any(|(name, index)| {
+            let claims = list_imported_values(request, name, index);
+            let is_duplicate = |(key, values): (&String, Vec<&Value>)| {
+                (claims.iter()).any(|claim| claim.0 != key && claim.1 == values)
+            };
+            let rows = tables()
+                .filter(|table| table.0 == name)
+                .flat_map(|(_, table)| &table.rows);
+            (self
+                .requests
+                .iter()
+                .flat_map(|other| list_imported_values(&other.request, name, index)))
+            .chain(rows.filter_map(|(key, row)| Some((key, index.get_values(row)?))))
+            .any(is_duplicate)
         })
     }
 }

@@ -261,6 +261,8 @@ impl Model {
             .ok_or_else(|| violation!(ExactlyOnce, "no client sent the commit at LSN {lsn}"))?;
         let state = self.get_last_entry().state.clone();
         let may_repeat = self.may_repeat(index, now);
+        let may_import_duplicate = frame.payload[0] & CONFLICT_FLAG != 0
+            && self.may_import_duplicate(&self.requests[index].request);
         let may_insert_existing_row = self.may_insert_existing_row(&self.requests[index].request);
         let record = &mut self.requests[index];
         ensure!(
@@ -287,7 +289,9 @@ impl Model {
                 Err(code) => Some(code),
             };
             ensure!(
-                code == Some(ErrorCode::Conflict) || may_insert_existing_row,
+                code == Some(ErrorCode::Conflict)
+                    || may_insert_existing_row
+                    || may_import_duplicate,
                 Serializability,
                 "request {index} conflicts at LSN {lsn}, expected {code:?}"
             );

@@ -102,7 +102,7 @@ fn is_time_for_blind_changes(world: &World) -> bool {
 }
 
 pub fn generate_import_parts(world: &mut World) -> Vec<Vec<Operation>> {
-    let table = choose_table(world, 8);
+    let table = choose_table(world, 3);
     let part_count = world.choose_size(1..4) * u64::from(is_time_for_blind_changes(world));
     let generate_operation = |world: &mut World| {
         let mut assignments = generate_assignments(world, table);

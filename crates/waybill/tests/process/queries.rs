@@ -3,7 +3,7 @@
 use tempfile::tempdir;
 use waybill_client::{Comparison, ErrorCode, Find, IndexState, Query, Result, Row, Transaction};
 
-use crate::harness::{Node, TestCluster, assert_contains, wait_until};
+use crate::harness::{Connection, Node, TestCluster, assert_contains, wait_until};
 
 const MAX_EXAMINED_ROW_COUNT: usize = 100_000;
 
@@ -163,5 +163,31 @@ fn page_ends_before_column_names_make_the_reply_too_long() {
     assert!(
         reply.contains("] [200 ") && !reply.contains("] [300 "),
         "{reply:.200}"
+    );
+}
+
+#[test]
+fn imported_file_with_a_duplicate_fails_whole_and_names_the_key() {
+    let directory = tempdir().unwrap();
+    let cluster = TestCluster::start(directory.path(), 0);
+    let mut client = Connection::connect(&cluster.addresses[0]);
+    client.execute_for_number("TABLE.CREATE u reference TEXT");
+    client.execute_for_number("INDEX.CREATE - u i 1 reference UNIQUE");
+    for (name, rows, status) in [("first", "a,x\nb,y", 0), ("second", "c,z\nd,x", 1)] {
+        let path = directory.path().join(format!("{name}.csv"));
+        std::fs::write(&path, format!("key,reference\n{rows}\n")).unwrap();
+        let output = cluster.run_client_command(&format!("import u {} --key key", path.display()));
+        let expected = "key=\"d\": the row \"a\" has the same values in the unique index i";
+        assert_eq!(
+            output.stderr.contains(expected),
+            status == 1,
+            "{}",
+            output.stderr
+        );
+        output.expect_status(status);
+    }
+    assert_contains(
+        &client.execute("READ FIND u COUNT FIND u INDEX i COUNT"),
+        "[[null 2] [null 2]]",
     );
 }

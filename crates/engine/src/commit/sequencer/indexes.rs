@@ -346,7 +346,11 @@ impl Sequencer {
         unique_entries.encode_records(&mut records);
         let changes = Vec::from_iter((status != index.status).then_some((index.id, status)));
         self.log_index_changes(input, records, changes);
-        unique_entries.record_entries(self.builder.get_last().lsn, &mut self.recent_writes);
+        unique_entries.record_entries(
+            self.builder.get_last().lsn,
+            &mut self.recent_writes,
+            &mut self.imports.insert_guards,
+        );
         Ok(())
     }
 
