@@ -37,7 +37,9 @@ A checkpoint must also flush the recent rows of all remaining tables. If they ex
 | Hold the room for the next flush in the reserve file | Chosen. The node already counted that room as its own, but only in its arithmetic |
 
 The flush part is three to six times the unflushed log, as it doubles ahead of need, and at most `--disk-reserve`. It only grows while the disk has space, so a busy node calls `fallocate` about seven times in its life.
-It costs up to `--disk-reserve` of disk, and of memory on tmpfs. A low disk gets it back once nothing waits for a flush.
+It costs up to `--disk-reserve` of disk, and of memory on tmpfs.
+The first version kept it until the disk was low. An older reproduction script then had commits refused with 512 MiB less data than before. It is now returned as the free space falls below twice the reserve:
+a disk that fills so slowly is flushed at the low level anyway. After a sudden fill it stays until nothing waits for a flush.
 
-It does not help if the flush exceeds `--disk-reserve`, if the disk has had less than twice that free ever since the start, or if the other program takes the released space faster than the flush.
+It does not help if the flush exceeds `--disk-reserve`, if the disk had less than twice that free before the fill, or if the other program takes the released space faster than the flush.
 The test is `disk_space::drop_frees_space_although_the_unflushed_rows_of_another_table_do_not_fit`.

@@ -71,8 +71,9 @@ impl Database {
             let flush_part =
                 (flush_bytes > base_bytes / 2).then(|| (2 * flush_bytes).next_power_of_two());
             let needed_length = base_bytes + flush_part.unwrap_or(0).min(reserve_bytes);
-            let max_length = length + available_bytes.saturating_sub(2 * reserve_bytes);
-            new_length = needed_length.min(max_length).max(length);
+            // A disk that fills slowly gets the space back in time, and flushes once it is low.
+            let max_length = (length + available_bytes).saturating_sub(2 * reserve_bytes);
+            new_length = needed_length.max(length).min(max_length);
         } else if !is_flush_pending && is_borrowing {
             new_length = length + available_bytes.saturating_sub(base_bytes / FREE_BASE_DIVISOR);
             new_length = new_length.min(base_bytes);

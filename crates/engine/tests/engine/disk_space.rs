@@ -565,3 +565,21 @@ fn frames_that_have_lsns_wait_for_a_segment() {
     run_stages();
     assert_eq!(follower.get_applied_lsn(), lsn);
 }
+
+#[test]
+fn room_for_a_flush_does_not_make_the_disk_low() {
+    let primary = create_primary_with_flushed_rows();
+    assert!(get_reserve_file_length(&primary.disk) > RESERVE_BYTES);
+
+    leave_free_bytes(&primary.disk, RESERVE_BYTES + (1 << 20));
+    primary.run_stages(&[Stage::CheckDisk]);
+
+    assert!(get_reserve_file_length(&primary.disk) < RESERVE_BYTES / 4);
+    primary.run_stages(&[Stage::CheckDisk]);
+    for index in 0..5 {
+        primary.commit(&format!(
+            "COMMIT - {}",
+            generate_puts(&format!("later{index}"), 1000)
+        ));
+    }
+}
