@@ -33,7 +33,8 @@ impl ProcessMemory {
         let (memory, size_bytes) = (self.clone(), size_bytes as u64);
         let charged_bytes = self.charged_bytes.fetch_add(size_bytes, SeqCst) + size_bytes;
         let charge = Charge { memory, size_bytes };
-        // Measured second, so that it includes the allocations whose charges have ended.
+        // Measured second, so that it includes the allocations whose charges have ended, within the
+        // error of the measurement. The uncharged part of the headroom covers that.
         let resident_bytes = read_resident_bytes().unwrap_or(0);
         (resident_bytes + charged_bytes <= self.max_bytes).then_some(charge)
     }

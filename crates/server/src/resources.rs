@@ -1,6 +1,10 @@
 //! Fits the node to the memory and the descriptors that the process may use.
 
+use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::LazyLock;
 
 use rustix::process::{Resource, getrlimit};
 use sysinfo::{CGroupLimits, Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
@@ -20,6 +24,8 @@ const MAX_OPEN_TABLE_FILE_COUNT: usize = 32_768;
 const DESCRIPTORS_PER_IO_THREAD: usize = 8;
 /// The socket of a peer, and the file that is sent to it.
 const DESCRIPTORS_PER_PEER: usize = 2;
+/// A blocking thread's heap keeps about 4 MiB of partly used pages; see `journal/blocking-thread-heaps.md`.
+const MEMORY_BYTES_PER_BLOCKING_THREAD: u64 = 32 << 20;
 const MIN_DESCRIPTOR_LIMIT: usize = 256;
 
 /// The limits that the node keeps, which can be lower than its options.
@@ -59,11 +65,13 @@ impl ResourceLimits {
             );
         }
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
-        let descriptors = DescriptorPlan::divide_limit(
+        let mut descriptors = DescriptorPlan::divide_limit(
             descriptor_limit,
             options.max_connections,
             options.get_io_thread_count(),
         )?;
+        descriptors.blocking_thread_count =
+            (descriptors.blocking_thread_count).min(choose_max_blocking_thread_count(memory_bytes));
         if descriptors.client_count < options.max_connections {
             tracing::warn!(
                 descriptor_limit,
@@ -110,6 +118,12 @@ impl DescriptorPlan {
     }
 }
 
+/// The first 256 MiB of a limit are taken whatever the load.
+fn choose_max_blocking_thread_count(memory_bytes: u64) -> usize {
+    let free_bytes = memory_bytes.max(MIN_MEMORY_LIMIT_BYTES) - MIN_MEMORY_LIMIT_BYTES / 2;
+    (free_bytes / MEMORY_BYTES_PER_BLOCKING_THREAD) as usize
+}
+
 /// Returns what a node leaves of `total_bytes` to the page cache and the sockets, which a cgroup also counts.
 fn get_kernel_share_bytes(total_bytes: u64) -> u64 {
     (total_bytes / 8).min(MAX_KERNEL_SHARE_BYTES)
@@ -134,12 +148,35 @@ pub fn read_attainable_bytes() -> Option<u64> {
     system.refresh_memory();
     let machine_bytes = (resident_bytes + system.available_memory())
         .saturating_sub(get_kernel_share_bytes(system.total_memory()));
-    let cgroup_bytes = read_cgroup_limits(&mut system).map_or(u64::MAX, |limits| {
-        let other_bytes = limits.rss.saturating_sub(resident_bytes);
-        (limits.total_memory - get_kernel_share_bytes(limits.total_memory))
-            .saturating_sub(other_bytes)
+    let limits = read_cgroup_limits(&mut system).map(|limits| (limits.total_memory, limits.rss));
+    // `sysinfo` pairs the lowest limit with the usage of this cgroup only, without its siblings.
+    let membership = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let ancestors = list_cgroup_usages(Path::new("/sys/fs/cgroup"), &membership);
+    let cgroup_bytes = ancestors.chain(limits).map(|(limit_bytes, used_bytes)| {
+        let other_bytes = used_bytes.saturating_sub(resident_bytes);
+        (limit_bytes - get_kernel_share_bytes(limit_bytes)).saturating_sub(other_bytes)
     });
-    Some(machine_bytes.min(cgroup_bytes))
+    Some(cgroup_bytes.fold(machine_bytes, u64::min))
+}
+
+/// Returns the limit and the anonymous memory of each limited cgroup (version 2) below `root` that
+/// contains the process whose `/proc/PID/cgroup` is `membership`.
+fn list_cgroup_usages(root: &Path, membership: &str) -> impl Iterator<Item = (u64, u64)> {
+    let path = membership
+        .lines()
+        .find_map(|line| line.strip_prefix("0::/"));
+    (path
+        .into_iter()
+        .flat_map(|path| Path::new(path).ancestors()))
+    .filter_map(move |path| {
+        let read_file = |name| std::fs::read_to_string(root.join(path).join(name)).ok();
+        let limit_bytes = read_file("memory.max")?.trim().parse().ok()?;
+        let statistics = read_file("memory.stat")?;
+        let used_bytes = statistics
+            .lines()
+            .find_map(|line| line.strip_prefix("anon ")?.parse().ok());
+        Some((limit_bytes, used_bytes?))
+    })
 }
 
 fn read_cgroup_limits(system: &mut System) -> Option<CGroupLimits> {
@@ -149,9 +186,14 @@ fn read_cgroup_limits(system: &mut System) -> Option<CGroupLimits> {
     system.process(pid).and_then(Process::cgroup_limits)
 }
 
-/// Returns `None` without `/proc`.
+/// Returns `None` without `/proc`. The kernel sums its per-CPU counters lazily, so the value can be
+/// off by some hundred KiB per core.
 pub fn read_resident_bytes() -> Option<u64> {
-    let page_counts = std::fs::read_to_string("/proc/self/statm").ok()?;
+    // It stays open, so that a lack of descriptors cannot hide the memory.
+    static FILE: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
+    let mut buffer = [0; 64];
+    let length = FILE.as_ref()?.read_at(&mut buffer, 0).ok()?;
+    let page_counts = str::from_utf8(&buffer[..length]).ok()?;
     let resident_page_count: u64 = page_counts.split(' ').nth(1)?.parse().ok()?;
     Some(resident_page_count * rustix::param::page_size() as u64)
 }
@@ -169,8 +211,23 @@ mod tests {
 
     #[test]
     fn resident_memory_includes_a_touched_allocation() {
-        let allocation = std::hint::black_box(vec![1_u8; 32 << 20]);
-        assert!(read_resident_bytes().unwrap() >= allocation.len() as u64);
+        let initial_bytes = read_resident_bytes().unwrap();
+        let allocation = std::hint::black_box(vec![1_u8; 128 << 20]);
+        assert!(read_resident_bytes().unwrap() >= initial_bytes + allocation.len() as u64 / 2);
+    }
+
+    #[test]
+    fn limited_ancestor_counts_the_memory_of_all_its_cgroups() {
+        let root = tempfile::tempdir().unwrap();
+        for (path, limit, used_bytes) in [("slice", "1000\n", 900), ("slice/node", "max\n", 100)] {
+            let directory = root.path().join(path);
+            std::fs::create_dir(&directory).unwrap();
+            std::fs::write(directory.join("memory.max"), limit).unwrap();
+            let statistics = format!("anon_thp 1\nanon {used_bytes}\nfile 5\n");
+            std::fs::write(directory.join("memory.stat"), statistics).unwrap();
+        }
+        let usages: Vec<_> = list_cgroup_usages(root.path(), "0::/slice/node\n").collect();
+        assert_eq!(usages, [(1000, 900)]);
     }
 
     #[test]

@@ -183,7 +183,7 @@ fn witness_never_regresses_after_its_failed_sync_and_a_second_crash() -> Result 
 }
 
 #[test]
-fn witness_write_that_destroys_its_whole_block_keeps_the_previous_value() -> Result {
+fn witness_write_that_destroys_its_whole_block_halts_and_names_the_previous_lsn() -> Result {
     let (file_system, mut log) = TestLog::create(0);
     for _ in 0..4 {
         let acknowledged = log.opened.log.get_durable_position();

@@ -95,7 +95,7 @@ fn group_counts_as_synced_only_after_the_earlier_ones() -> Result {
 }
 
 #[test]
-fn destroyed_blocks_of_all_witnesses_in_flight_keep_the_acknowledged_value() -> Result {
+fn destroyed_blocks_of_all_witnesses_in_flight_halt_and_name_the_acknowledged_lsn() -> Result {
     let (file_system, mut log) = TestLog::create(0);
     for count in [4, 2, 4, 1, 3, 4] {
         let acknowledged = log.opened.log.get_durable_position();

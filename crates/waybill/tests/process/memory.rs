@@ -4,7 +4,7 @@ use std::sync::Barrier;
 
 use waybill_faultfs::{Fault, Operation, generate_filler};
 
-use crate::harness::{Connection, Node, assert_contains, wait_until};
+use crate::harness::{Connection, Node, assert_contains, encode_commands, wait_until};
 
 const MIB: u64 = 1 << 20;
 
@@ -214,4 +214,29 @@ fn check_queued_digests() -> bool {
         client.execute("DB.DIGEST").starts_with('[')
     });
     has_released_view
+}
+
+/// The heap of each keeps memory that no cache can give back.
+#[test]
+fn smallest_limit_allows_only_eight_blocking_threads() {
+    let primary = Node::create_primary("--memory-limit 512MiB");
+    // So many arguments are bound on a blocking thread.
+    let operations = Vec::from_iter((0..4100).map(|index| format!("INCR t k{index} n 1")));
+    let request = encode_commands(&[&format!("COMMIT - {}", operations.join(" "))]);
+    let (head, tail) = request.split_at(request.len() - 1);
+    let mut clients: Vec<_> = (0..40).map(|_| primary.connect()).collect();
+    for _ in 0..3 {
+        // The requests become complete together.
+        for bytes in [head, tail] {
+            clients
+                .iter_mut()
+                .for_each(|client| client.send_bytes(bytes));
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
+        for client in &mut clients {
+            client.receive().parse::<u64>().unwrap();
+        }
+    }
+    let thread_count = primary.count_threads("disk-read");
+    assert!((1..=8).contains(&thread_count), "{thread_count}");
 }

@@ -196,6 +196,13 @@ impl Node {
         self.process.as_ref().expect("the node is running").get_id() as i32
     }
 
+    pub fn count_threads(&self, name: &str) -> usize {
+        let tasks = fs::read_dir(format!("/proc/{}/task", self.get_pid())).unwrap();
+        let names =
+            tasks.filter_map(|task| fs::read_to_string(task.ok()?.path().join("comm")).ok());
+        names.filter(|text| text.trim_end() == name).count()
+    }
+
     /// Returns the highest resident memory since the last start.
     pub fn get_peak_memory_bytes(&self) -> u64 {
         let process = self.process.as_ref().expect("the node is running");
