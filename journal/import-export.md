@@ -119,3 +119,10 @@ replies into reference-counted values, which is where to start if that matters.
 The Python client's import fell from 14.0 s to 8.1 s (medians of the two series above, so partly
 from the lower load) when it began to call `hiredis.pack_command` itself: redis-py first converts
 each argument in Python. Back to back on 200,000 rows, the change gave 2.41 s against 1.66 s.
+
+## Variants of saved files
+
+A tool rewrote one CSV file and one JSON Lines file with all column types in 123 ways in which people and spreadsheets save them. None imported with a wrong value.
+Three ordinary forms were refused: a missing final newline and an unknown column on purpose, each naming its option, and `1.250E+01`. An exponent is now accepted if its digits reach
+the column's scale. `1.25E+01` stays refused in a `DECIMAL(2)` column, because it may be 12.53 as a spreadsheet displays it. Five messages did not name their cause: `−7`, which is now
+accepted, `(7)`, `7-`, `NaN` in JSON, and JSON Lines with CR alone.

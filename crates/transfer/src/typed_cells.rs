@@ -8,7 +8,43 @@ use waybill_protocol::{ColumnType, Value, ValueError};
 use crate::notation::{parse_integer, quote_excerpt};
 
 /// Returns the stored form of `text`. `column_type` is not `TEXT` or `BYTES`.
+#[inline]
 pub fn parse_typed_cell(column_type: ColumnType, text: &str) -> Result<i64> {
+    parse_usual_form(column_type, text)
+        .or_else(|error| parse_other_number(column_type, text.trim())?.ok_or(error))
+}
+
+/// Reads a number with a typographic minus sign, or with an exponent if its digits reach the column's
+/// scale, so that none can have been rounded away. Returns `None` for any other text.
+#[cold]
+fn parse_other_number(column_type: ColumnType, text: &str) -> Result<Option<i64>> {
+    let scale = match column_type {
+        ColumnType::Int => 0,
+        ColumnType::Decimal { scale } => scale,
+        _ => return Ok(None),
+    };
+    let is_in_parentheses = text.starts_with('(') && text.ends_with(')');
+    ensure!(
+        !(is_in_parentheses || text.ends_with('-')) || !text.contains(char::is_numeric),
+        "a negative number needs a leading minus sign, got {}",
+        quote_excerpt(text)
+    );
+    if let Some(magnitude) = text.strip_prefix('\u{2212}') {
+        return parse_typed_cell(column_type, &format!("-{magnitude}")).map(Some);
+    }
+    let parse_scientific = || {
+        let (mantissa, exponent) = text.split_once(['e', 'E'])?;
+        let (whole, fraction) = mantissa.split_once(['.', ',']).unwrap_or((mantissa, ""));
+        let digits: i128 = format!("{whole}{fraction}").parse().ok()?;
+        let last_power = i64::from(exponent.parse::<i16>().ok()?) - fraction.len() as i64;
+        let divisor = 10_i128.checked_pow((-last_power - i64::from(scale)).try_into().ok()?)?;
+        let is_valid = digits % divisor == 0 && whole.ends_with(|last: char| last.is_ascii_digit());
+        is_valid.then(|| (digits / divisor).try_into().ok())?
+    };
+    Ok(parse_scientific())
+}
+
+fn parse_usual_form(column_type: ColumnType, text: &str) -> Result<i64> {
     let trimmed = text.trim();
     let normalized = match column_type {
         ColumnType::Bool => normalize_bool(trimmed).into(),
@@ -88,7 +124,7 @@ fn normalize_decimal(text: &str, scale: u8) -> Result<Cow<'_, str>> {
 
 #[cfg(test)]
 mod tests {
-    use super::ColumnType::{Bool, Decimal, Timestamp};
+    use super::ColumnType::{Bool, Decimal, Int, Timestamp};
     use super::*;
 
     #[test]
@@ -105,6 +141,19 @@ mod tests {
             (money, "1,200.50", Err("digit grouping")),
             (money, "1.200,50", Err("digit grouping")),
             (money, "1.2E+15", Err("exponent")),
+            (money, "1.250E+01", Ok(1250)),
+            (money, "-1e-2", Ok(-1)),
+            (money, "1.25E+01", Err("exponent")),
+            (money, "1.2503E+01", Err("exponent")),
+            (money, "\u{2212}9,5", Ok(-950)),
+            (Int, "1.2000E+03", Ok(1200)),
+            (Int, "1.2E3", Err("exponent")),
+            (Int, "9.223372036854775808E+18", Err("exponent")),
+            (Int, "1e-32768", Err("exponent")),
+            (Int, "\u{2212}7", Ok(-7)),
+            (Int, "(7)", Err("leading minus sign")),
+            (Int, "7-", Err("leading minus sign")),
+            (Int, "-", Err("--null")),
             (money, "€9.50", Err("unit")),
             (money, "0.30000000000000004", Err("more than 2 digits")),
             (weight, "1.200", Ok(1200)),

@@ -17,7 +17,7 @@ use super::comparison::{RowDigest, hash_columns, hash_row};
 use super::fields::{Field, FieldMatcher};
 use super::options::IfExists;
 use crate::job::Job;
-use crate::notation::{is_invisible, parse_bytes, parse_integer, parse_key, quote_excerpt};
+use crate::notation::{is_invisible, parse_bytes, parse_key, quote_excerpt};
 use crate::typed_cells::parse_typed_cell;
 
 /// The client's part size. It never splits a batch.
@@ -240,7 +240,7 @@ impl<'a> RowEncoder<'a> {
                 row.null_columns.push(name);
                 return Ok(());
             }
-            (ColumnType::Int, _) => Value::Int(parse_integer(text)?),
+            (ColumnType::Int, _) => Value::Int(parse_typed_cell(ColumnType::Int, text)?),
             (ColumnType::Bytes, None) => Value::Bytes(parse_bytes(text)?.into()),
             (ColumnType::Bool | ColumnType::Timestamp | ColumnType::Decimal { .. }, _) => {
                 Value::Formatted(column_type.format_integer(parse_typed_cell(*column_type, text)?))

@@ -140,7 +140,18 @@ fn parse_members(line: &[u8]) -> Result<RowVec<(Text<'_>, &RawValue)>> {
     members.map_err(|error| {
         // The parser sees one line at a time, so its own line number is always 1.
         let message = error.to_string().replace("at line 1 column", "at column");
-        anyhow!("expected one JSON object per line: {message}")
+        let remainder = text
+            .get(error.column().saturating_sub(1)..)
+            .unwrap_or_default();
+        match text.contains("}\r{") {
+            true => {
+                anyhow!("expected one JSON object per line, ending with LF or CRLF, got only CR")
+            }
+            false => anyhow!(
+                "expected one JSON object per line: {message}: {}",
+                quote_excerpt(remainder)
+            ),
+        }
     })
 }
 

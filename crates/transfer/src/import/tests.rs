@@ -665,3 +665,14 @@ fn keeps_backslashes_that_no_text_dump_has() {
         assert_eq!(encode(&COLUMNS, file.as_bytes(), ""), Ok(expected));
     }
 }
+
+#[test]
+fn invalid_json_is_quoted_from_its_cause() {
+    for (file, expected) in [
+        (r#"{"key":"a","scan_count":NaN}"#, r#"at column 25: "NaN}""#),
+        ("{\"key\":\"a\"}\r{\"key\":\"b\"}\r", "got only CR"),
+    ] {
+        let message = encode(&COLUMNS, file.as_bytes(), "").unwrap_err();
+        assert!(message.ends_with(expected), "{message}");
+    }
+}
