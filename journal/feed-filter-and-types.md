@@ -31,3 +31,15 @@ import's tables, and adding them would change the format. Replay sees every row 
 
 `tail` counted all changes of a transaction in its cursors, which a filtered feed no longer shows. Such a cursor now counts the selected ones, and names the selection by a hash, so that
 other values of `--table` are refused instead of skipping lines. A cursor without that hash is read from an unfiltered feed.
+
+## Measured
+
+Release builds, one node on tmpfs, on a machine with a load average of about 50 on 32 cores, so the figures are rough. Three alternating runs, with an import of one million rows (195 MB).
+
+| | Before | After |
+|---|---|---|
+| Longest delay from sending a commit to its arrival at a Python consumer of another table, beside that import, ms | Up to 12,200 in the evaluation | 16, 29, 31 |
+| `tail --after 0 --once --table` of that other table, s | 1.45, 1.48, 1.55 | 0.18, 0.18, 0.26 |
+| `tail --after 0 --once` of everything, s | 1.44, 1.54, 1.60 | 1.79, 1.68, 1.91 |
+
+The last row is the cost of the typed encoding, together with that of the new column types in the same build. A profile shows no single cause.

@@ -1,6 +1,6 @@
 //! `FEED.READ`: encodes pages of the change feed on blocking threads.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -82,7 +82,7 @@ struct Page {
     /// Whether the current transaction has begun on an earlier page.
     is_resumed: bool,
     /// The tables whose current column types this page has.
-    described_tables: HashSet<String>,
+    described_tables: BTreeSet<String>,
 }
 
 impl Page {
@@ -102,7 +102,7 @@ impl Page {
             request,
             transaction_offset: 0,
             is_resumed: matches!(start, FeedCursor::Inside { .. }),
-            described_tables: HashSet::new(),
+            described_tables: BTreeSet::new(),
         }
     }
 

@@ -1,6 +1,6 @@
 //! The lines that `waybill tail` prints.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 
 use anyhow::{Context, Result};
@@ -22,7 +22,7 @@ pub struct LineWriter<'a, W> {
     /// The changes that the feed delivers.
     selection_id: SelectionId,
     /// By table, as the feed has last described them.
-    column_types: HashMap<String, Box<ColumnTypes>>,
+    column_types: BTreeMap<String, Box<ColumnTypes>>,
     /// The changes of the current transaction that the feed has delivered, whether printed or not.
     change_count: u64,
     /// The members with which every line of the current transaction starts.
@@ -45,7 +45,7 @@ impl<'a, W: Write> LineWriter<'a, W> {
             tables,
             start,
             selection_id,
-            column_types: HashMap::new(),
+            column_types: BTreeMap::new(),
             change_count: 0,
             line_prefix: Vec::new(),
             pending_line: Vec::new(),
