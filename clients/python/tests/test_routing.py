@@ -344,6 +344,10 @@ def test_commits_reach_the_primary_to_which_their_only_address_has_moved(
         Proxy(former.address) as service,
         Client(service.address, retry_timeout=10) as client,
     ):
+        # Each import holds a connection, so the pool then has enough for all probes and retries.
+        with ExitStack() as imports:
+            for _ in range(4):
+                imports.enter_context(client.begin_import())
         client.commit(deletion)
         monkeypatch.setattr("waybill.router.MAX_PRIMARY_LSN_AGE_S", max_lsn_age)
         former.fields = {"run_id": 1, "role": "follower", "primary_address": ""}

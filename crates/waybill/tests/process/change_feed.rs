@@ -506,25 +506,7 @@ fn verify_and_status_refuse_nodes_of_two_databases() {
 
 #[test]
 fn tail_prints_what_commits_while_it_waits_for_a_silent_node() {
-    let (output, lsn) = run_tail_beside_silent_node(&Node::create_primary(""), Duration::ZERO);
-    let lines = output.parse_json_lines();
-    assert_eq!(Vec::from_iter(lines.iter().map(|line| &line["lsn"])), [lsn]);
-}
-
-/// Such a primary always reports some lag, so its first answer does not show that it is current.
-#[test]
-fn tail_polls_a_synchronous_primary_while_it_waits_for_a_silent_node() {
     let primary = Node::create_primary("");
-    let _voters = [(); 2].map(|()| Node::create_follower(&primary.address));
-    primary.wait_for_info("sync_followers", "1");
-    let (output, lsn) = run_tail_beside_silent_node(&primary, Duration::from_secs(2));
-    // With `--once`, the end can be that of a follower which does not have the commit yet.
-    let (_, cursor) = output.stderr.split_once("started at cursor ").unwrap();
-    assert!(cursor.trim().parse::<u64>().unwrap() < lsn, "{cursor}");
-}
-
-/// Commits `delay` after `tail` has begun to wait for a silent node. Returns that commit's LSN.
-fn run_tail_beside_silent_node(primary: &Node, delay: Duration) -> (Output, u64) {
     let silent = TcpListener::bind(generate_listen_address()).unwrap();
     let arguments = format!("--no-vote --advertise {}", silent.local_addr().unwrap());
     let _follower = Node::create_follower_on(Disk::create_plain(), &primary.address, &arguments);
@@ -536,11 +518,44 @@ fn run_tail_beside_silent_node(primary: &Node, delay: Duration) -> (Output, u64)
         let name = BufReader::new(stream).lines().nth(2);
         name.is_some_and(|name| name.is_ok_and(|name| name == "INFO"))
     });
-    std::thread::sleep(delay);
     let lsn = primary.connect().execute_for_number("COMMIT - PUT t a 0");
     drop((request, silent));
 
-    (tail.join().unwrap().expect_status(0), lsn)
+    let lines = tail.join().unwrap().expect_status(0).parse_json_lines();
+    assert_eq!(Vec::from_iter(lines.iter().map(|line| &line["lsn"])), [lsn]);
+}
+
+/// A follower always reports some lag, so its first answer does not show that it is current.
+#[test]
+fn tail_polls_a_listed_follower_while_it_waits_for_a_silent_node() {
+    let primary = Node::create_primary("");
+    let proxy = Proxy::start(&primary.address);
+    let follower = Node::create_follower_on(
+        Disk::create_plain(),
+        &proxy.address,
+        "--no-vote --cluster-name a",
+    );
+    proxy.pause();
+    let mut connection = follower.connect();
+    wait_until("the follower lags", || {
+        connection.get_info_number("lag_ms") > 200
+    });
+    let silent = TcpListener::bind(generate_listen_address()).unwrap();
+    let addresses = format!("{},{}", follower.address, silent.local_addr().unwrap());
+    let tail = std::thread::spawn(move || {
+        run_on_nodes("tail --once --no-discovery --cluster-name a", &addresses)
+    });
+    let request = silent.accept().unwrap();
+    std::thread::sleep(Duration::from_millis(200));
+    proxy.resume();
+    // Less than the timeout of that request, and many times the interval of the polls.
+    std::thread::sleep(Duration::from_secs(3));
+    let lsn = primary.connect().execute_for_number("COMMIT - PUT t a 0");
+    follower.assert_same_data(&primary);
+    drop((request, silent));
+
+    let lines = tail.join().unwrap().expect_status(0).parse_json_lines();
+    assert_eq!(Vec::from_iter(lines.iter().map(|line| &line["lsn"])), [lsn]);
 }
 
 #[test]
