@@ -9,6 +9,9 @@ use std::time::{Duration, Instant};
 const MAX_SOURCE_WAIT: Duration = Duration::from_secs(30 * 60);
 /// The wait is divided into this many attempts, each of which interrupts the log for a moment.
 const ATTEMPT_COUNT: u32 = 32;
+/// The longest wait for a node to repair a damaged table file, and the time between two attempts.
+const MAX_REPAIR_WAIT: Duration = Duration::from_secs(10 * 60);
+const REPAIR_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub struct CheckpointSchedule {
@@ -19,6 +22,8 @@ pub struct CheckpointSchedule {
     source: Option<String>,
     /// When a due checkpoint first found `source` unavailable.
     wait_start_time: Option<Instant>,
+    /// When a due checkpoint first had a damaged file.
+    damage_time: Option<Instant>,
 }
 
 impl CheckpointSchedule {
@@ -29,6 +34,7 @@ impl CheckpointSchedule {
             delay: None,
             source,
             wait_start_time: None,
+            damage_time: None,
         }
     }
 
@@ -52,6 +58,12 @@ impl CheckpointSchedule {
             self.delay = Some((now, self.get_max_wait() / ATTEMPT_COUNT));
         }
         is_accepted
+    }
+
+    /// Postpones a checkpoint that has a damaged file. Returns `false` once no repair is expected.
+    pub fn wait_for_repair(&mut self, now: Instant) -> bool {
+        self.delay = Some((now, REPAIR_RETRY_INTERVAL));
+        now - *self.damage_time.get_or_insert(now) < MAX_REPAIR_WAIT
     }
 
     pub fn record_checkpoint(&mut self, address: &str, now: Instant) {
@@ -92,5 +104,7 @@ mod tests {
         assert!(schedule.accept_source("b", get_time(90)));
         schedule.record_checkpoint("b", get_time(90));
         assert_eq!(schedule.get_awaited_source(get_time(150)), Some("b"));
+        let waits = [150, 159, 160].map(|minutes| schedule.wait_for_repair(get_time(minutes)));
+        assert_eq!(waits, [true, true, false]);
     }
 }

@@ -22,6 +22,11 @@ use crate::{convert_to_unix_us, ignore_corruption};
 
 const MAX_CONCURRENT_UPLOAD_COUNT: usize = 5;
 
+/// The context of an error that the verification of a received file has returned.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot verify the node's checkpoint file {0}")]
+pub struct UnverifiedFile(pub String);
+
 pub struct CheckpointUpload {
     pub offer: SeedOffer,
     /// The length of the files that the repository lacked.
@@ -95,8 +100,7 @@ impl CheckpointUpload {
         let mut is_cancelled = self.is_cancelled.subscribe();
         self.uploads.spawn(async move {
             let name = file.listing.name.clone();
-            let file = (directory.verify_file(file).await)
-                .with_context(|| format!("cannot verify the node's checkpoint file {name}"))?;
+            let file = (directory.verify_file(file).await).context(UnverifiedFile(name))?;
             let cancellation = async { is_cancelled.wait_for(|&is_set| is_set).await.map(drop) };
             (writer.write_table(&file.listing, &*file.contents, cancellation)).await?;
             Ok(directory.file_system.remove_file(&file.path)?)

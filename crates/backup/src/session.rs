@@ -8,13 +8,13 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use waybill_engine::get_commit_time;
 use waybill_protocol::BackupStatus;
-use waybill_replication::protocol::CopyRequest;
+use waybill_replication::protocol::{CloseReason, CopyRequest};
 use waybill_replication::{CopyError, CopyEvent, CopyStream, OfferedCheckpoint};
 use waybill_wal::{LogPosition, Lsn};
 
 use crate::archive::{Archive, RestorableEnd};
 use crate::checkpoint_schedule::CheckpointSchedule;
-use crate::checkpoint_upload::CheckpointUpload;
+use crate::checkpoint_upload::{CheckpointUpload, UnverifiedFile};
 use crate::clock_check::ClockCheck;
 use crate::continuity::{
     HistoryConflict, check_continuity, detect_shorter_fork, reject_later_jump,
@@ -24,7 +24,7 @@ use crate::log_upload::LogUpload;
 use crate::probe::start_probes;
 use crate::progress::Coverage;
 use crate::reporting::{REPORT_INTERVAL, report_backup, request_checkpoint};
-use crate::{BackupOptions, BackupReport, Gap, Sources, convert_to_unix_us};
+use crate::{BackupOptions, BackupReport, Gap, Sources, convert_to_unix_us, is_corruption};
 
 /// The time that a node has to answer before a continuous backup also asks the others.
 const PROBE_DELAY: Duration = Duration::from_secs(2);
@@ -110,11 +110,37 @@ struct Session {
     is_last_choice: bool,
 }
 
+/// Returns the name of the node's table file whose damage has caused `error`.
+fn find_damaged_file(error: &anyhow::Error) -> Option<String> {
+    match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(UnverifiedFile(name)), _) if is_corruption(error) => Some(name.clone()),
+        (_, Some(CopyError::Closed(CloseReason::DamagedSeedFile { name, .. }))) => {
+            Some(name.clone())
+        }
+        _ => None,
+    }
+}
+
 impl Backup<'_> {
     /// Returns when a single backup is complete, the next checkpoint is due, or it is stopped.
     pub async fn copy_from_node(&mut self, address: &str) -> Result<()> {
         let mut session = self.open_session(address).await?;
-        let result = self.receive_events(&mut session, address).await;
+        let mut result = self.receive_events(&mut session, address).await;
+        if let Err(error) = &result
+            && let Some(name) = find_damaged_file(error)
+        {
+            // The node repairs a file that it knows to be damaged.
+            (session.stream)
+                .report_damaged_file(name, format!("{error:#}"))
+                .await;
+            if self.options.is_continuous
+                && self.archive.end.is_some()
+                && self.schedule.wait_for_repair(Instant::now())
+            {
+                tracing::warn!("{error:#}; the checkpoint waits for a repair");
+                result = Ok(());
+            }
+        }
         // Whatever ended the session, the frames and files so far need not be copied again.
         if let Some(checkpoint) = session.checkpoint.take() {
             checkpoint.abandon(*self.is_stopped.borrow()).await;

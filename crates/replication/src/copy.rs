@@ -196,6 +196,16 @@ impl CopyStream {
         self.send_message(Message::SeedVerified);
     }
 
+    /// Makes the node verify its file `name` of the offered checkpoint, which ends the stream.
+    pub async fn report_damaged_file(&mut self, name: String, reason: String) {
+        self.send_message(Message::Close(CloseReason::DamagedSeedFile {
+            name,
+            reason,
+        }));
+        let wait_for_end = async { while self.receive_event().await.is_ok() {} };
+        let _ = tokio::time::timeout(SILENCE_TIMEOUT, wait_for_end).await;
+    }
+
     /// Waits for the next event.
     pub async fn receive_event(&mut self) -> Result<CopyEvent, CopyError> {
         match self.receive_message().await? {

@@ -436,3 +436,45 @@ fn unauthenticated_connection_that_reads_no_reply_holds_at_most_4_kib() {
     assert!(observer.get_info_number("connection_buffer_bytes") <= 4096);
     assert_contains(&primary.connect().execute("NOSUCH"), "NOAUTH");
 }
+
+#[test]
+fn documented_change_of_the_admin_password_causes_no_election() {
+    let secrets = Secrets::generate();
+    let timeout = "--election-timeout 1h";
+    let primary = start_primary(&secrets, timeout);
+    let arguments = format!(
+        "--follow {} {timeout} {}",
+        primary.address,
+        secrets.get_password_options()
+    );
+    let followers = [(); 2].map(|()| {
+        let mut follower = Node::new(Disk::create_plain(), &arguments);
+        follower.spawn();
+        follower
+    });
+    let mut writer = connect_as(&primary, "write");
+    wait_until("commits are synchronous", || {
+        writer.get_info("sync_followers") == "1" && writer.get_info("voter_count") == "3"
+    });
+    let term = writer.get_info("term");
+
+    for (index, passwords) in ["admin-s3cret\nnew", "new\nadmin-s3cret", "new"]
+        .iter()
+        .enumerate()
+    {
+        secrets.write_file("admin", passwords);
+        for node in followers.iter().chain([&primary]) {
+            node.send_signal(rustix::process::Signal::HUP);
+            wait_until("the node has reloaded", || {
+                node.read_stderr().matches("certificates reloaded").count() > index
+            });
+        }
+        writer.execute_for_number("COMMIT - INCR t k n 1");
+    }
+
+    assert_contains(&primary.read_stderr(), "whose password was removed");
+    wait_until("both followers stream again", || {
+        writer.get_info("health") == "ok"
+    });
+    assert_eq!(writer.get_info("term"), term);
+}

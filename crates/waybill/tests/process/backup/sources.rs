@@ -6,7 +6,7 @@ use rustix::process::Signal;
 
 use crate::harness::{
     BackgroundProcess, Disk, Node, Proxy, Repository, Secrets, assert_contains, build_command,
-    generate_listen_address, run_command, wait_until,
+    flip_bit, generate_listen_address, run_command, wait_until,
 };
 
 #[test]
@@ -327,4 +327,34 @@ fn continuous_backup_that_is_stopped_without_a_node_reports_its_end() {
 
     assert_eq!(archiver.wait_for_exit(), Some(1));
     assert_contains(&read_log(), &format!("the backup ends at LSN {lsn} "));
+}
+
+#[test]
+fn continuous_backup_makes_its_node_repair_a_damaged_table_file() {
+    let (repository, primary) = (
+        Repository::create(),
+        Node::create_primary("--scrub-interval 1h"),
+    );
+    let follower = Node::create_follower_on(Disk::create_plain(), &primary.address, "--no-vote");
+    repository.back_up(&primary, "");
+    // The first pass of the scrub begins after 1 s, and must not find the damage.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    primary.connect().put_rows("a/", 100);
+    primary.connect().execute_for_number("DB.CHECKPOINT");
+    follower.assert_same_data(&primary);
+    let paths = primary.disk.list_files("store", ".sst").into_iter();
+    flip_bit(
+        &paths
+            .max_by_key(|path| path.metadata().unwrap().len())
+            .unwrap(),
+        100,
+    );
+
+    let archiver = repository.start_backup(&format!("--continuous --address {}", primary.address));
+
+    wait_until("a checkpoint is stored", || {
+        repository.read_backup_log().contains("stored a checkpoint")
+    });
+    archiver.stop();
+    repository.assert_restores_end_of(&follower);
 }
