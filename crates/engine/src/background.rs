@@ -23,6 +23,8 @@ const MIN_SCRUB_BYTES_PER_SECOND: f64 = 16e6;
 const MAX_SCRUB_DELAY: Duration = Duration::from_millis(500);
 const LOG_SCRUB_STEP_BYTES: usize = 4 << 20;
 const FILE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A larger node checks the existence of all its files less often, so that this takes a constant share of a core.
+const LISTED_BYTES_PER_CHECK: u64 = 128 << 30;
 /// Each follower lowers its checkpoint scale by up to this fraction.
 const CHECKPOINT_SCALE_SPREAD: f64 = 0.25;
 
@@ -189,9 +191,12 @@ impl Database {
                 }
             })?;
         self.recount_recent_repairs()?;
-        self.log.verify_files_exist(0)?;
-        self.store.verify_files_exist()?;
         let check_index = self.background.file_check_count.fetch_add(1, Relaxed);
+        let stored_bytes = self.store.get_file_bytes() + self.log.get_retained_bytes();
+        if check_index.is_multiple_of(1 + (stored_bytes / LISTED_BYTES_PER_CHECK) as usize) {
+            self.log.verify_files_exist(0)?;
+            self.store.verify_files_exist()?;
+        }
         self.store.verify_file_lengths(check_index)
     }
 

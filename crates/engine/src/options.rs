@@ -17,7 +17,7 @@ pub struct DatabaseOptions {
     pub memory_limit_bytes: u64,
     /// The number of table files that stay open.
     pub descriptor_limit: u64,
-    /// The most threads that insert the rows of one replay step.
+    /// The most threads that insert the rows of one replay step, and that run one step of a long merge.
     pub insert_thread_count: usize,
     /// Log kept for followers and feed consumers, beyond what recovery needs.
     pub log_retention_bytes: u64,
@@ -83,6 +83,11 @@ impl DatabaseOptions {
             descriptor_limit: self.descriptor_limit,
             disk_reserve_bytes: self.disk_reserve_bytes,
             insert_thread_count: self.insert_thread_count,
+            // Each holds the key hashes of its file, and a buffer for each input.
+            merge_thread_count: match self.get_memory_plan().is_large() {
+                true => self.insert_thread_count,
+                false => 1,
+            },
             ..self.get_memory_plan().get_store_options()
         }
     }

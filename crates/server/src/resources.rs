@@ -17,9 +17,6 @@ pub const MIN_MEMORY_LIMIT_BYTES: u64 = 512 << 20;
 /// Beyond this, the default limit leaves half of the memory to the page cache and to other processes.
 const SMALL_MEMORY_LIMIT_BYTES: u64 = 4 << 30;
 const MAX_KERNEL_SHARE_BYTES: u64 = 1 << 30;
-/// Enough for 4 TB. On some file systems each open file has a mapping, and this leaves half of the
-/// default `vm.max_map_count` to the heap and the stacks.
-const MAX_OPEN_TABLE_FILE_COUNT: usize = 32_768;
 /// The runtime and the read ring of an I/O thread.
 const DESCRIPTORS_PER_IO_THREAD: usize = 8;
 /// The socket of a peer, and the file that is sent to it.
@@ -112,7 +109,7 @@ impl DescriptorPlan {
             reserve_count,
             peer_count,
             http_count,
-            table_file_count: (remaining_count - client_count).min(MAX_OPEN_TABLE_FILE_COUNT),
+            table_file_count: remaining_count - client_count,
             blocking_thread_count: file_count / 4,
         })
     }
@@ -231,13 +228,9 @@ mod tests {
     }
 
     #[test]
-    fn open_table_files_leave_mappings_for_the_heap() {
-        const DEFAULT_MAX_MAP_COUNT: usize = 65_530;
-        let plan = DescriptorPlan::divide_limit(1 << 20, 10_000, 8).unwrap();
-        assert!(
-            plan.table_file_count + 30_000 < DEFAULT_MAX_MAP_COUNT,
-            "{plan:?}"
-        );
+    fn default_limit_of_systemd_keeps_200000_table_files_open() {
+        let plan = DescriptorPlan::divide_limit(524_288, 10_000, 8).unwrap();
+        assert!(plan.table_file_count > 210_000, "{plan:?}");
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! The memory and descriptor budget that all open files share.
 //!
 //! Files reserve memory from one budget to pin their indexes and filters, and an evicting cache of
-//! extents has another. Descriptors are divided likewise: half may be pinned, and the others are evicted.
+//! extents has another. Descriptors are divided likewise: at least half may be pinned, and the others are evicted.
 
 use std::fmt;
 use std::sync::Arc;
@@ -17,6 +17,8 @@ use crate::extent_cache::ExtentCache;
 
 /// The number of files that stay open, unless the owner of the cache can spare more descriptors.
 pub const DEFAULT_DESCRIPTOR_LIMIT: u64 = 4096;
+/// A cold read through one of these needs a blocking thread, so all further descriptors are pinned.
+const MAX_EVICTED_DESCRIPTOR_COUNT: u64 = 2048;
 const MIN_SHARD_DESCRIPTORS: u64 = 256;
 /// A reservation may take this fraction of what is left. Large old files thus always leave room
 /// for the small new ones, which every lookup probes first.
@@ -56,7 +58,10 @@ impl BlockCache {
         extent_bytes: u64,
         descriptor_limit: u64,
     ) -> Arc<Self> {
-        let pinned_descriptor_limit = descriptor_limit / 2;
+        let pinned_descriptor_limit = descriptor_limit
+            - descriptor_limit
+                .div_ceil(2)
+                .min(MAX_EVICTED_DESCRIPTOR_COUNT);
         Arc::new(Self {
             extents: ExtentCache::new(extent_bytes),
             descriptors: create_descriptor_cache(descriptor_limit - pinned_descriptor_limit),

@@ -322,6 +322,30 @@ impl Sstable {
         self.reader.descriptor.release_scarce_page_cache();
     }
 
+    /// Returns about how much of the file's length belongs to the keys below `key`.
+    pub fn estimate_offset(&self, key: &[u8]) -> Result<u64, ReadError> {
+        let blocks = run_to_completion(self.find_data_blocks(key, true, IoMode::Blocking))?;
+        let page = u64::from(blocks.map_or(0, |blocks| blocks.last.first_page));
+        Ok(page * self.get_info().length
+            / u64::from(self.reader.footer.layout.data_page_count.max(1)))
+    }
+
+    /// The inverse of [`Self::estimate_offset`]. Returns `None` unless an intact block of one page is there.
+    pub fn estimate_key(&self, offset: u64) -> Option<Vec<u8>> {
+        let data_page_count = u64::from(self.reader.footer.layout.data_page_count);
+        let page = Some(offset * data_page_count / self.get_info().length)
+            .filter(|&page| page < data_page_count)?;
+        let (mut header, extent) = (Vec::new(), Extent::from_page(page as u32));
+        (self
+            .reader
+            .descriptor
+            .read_pages(&mut header, extent, IoMode::Blocking))
+        .ok()?;
+        let bytes = (extent::get_page_count(&header) == 1)
+            .then(|| self.reader.read_extent(extent, IoMode::Blocking))?;
+        Some(Block::new(&bytes.ok()?).get_first_key().to_vec())
+    }
+
     /// Returns whether the page cache has the data page that `sample` selects, modulo their number.
     pub fn is_sample_cached(&self, sample: u64) -> bool {
         let page = sample % u64::from(self.reader.footer.layout.data_page_count.max(1));

@@ -38,6 +38,8 @@ pub struct StoreOptions {
     /// The most threads that insert one batch of rows, including the writer's. The memory that the
     /// memtables take, and so the timing of checkpoints, depends on it.
     pub insert_thread_count: usize,
+    /// The most threads of one step of a long merge. With more than one, file numbers depend on timing.
+    pub merge_thread_count: usize,
     /// The length at which a file is finished. One compaction step writes about one file.
     pub file_bytes: u64,
     /// The number of files that stay open. A read of another one must reopen it, which blocks.
@@ -69,6 +71,7 @@ impl StoreOptions {
             staging_bytes,
             staging_copy_bytes: (staging_bytes / 8).min(MIB),
             insert_thread_count: 1,
+            merge_thread_count: 1,
             file_bytes: (memory_limit_bytes / 4).min(128 * MIB),
             descriptor_limit: DEFAULT_DESCRIPTOR_LIMIT,
             spare_bytes: (memory_limit_bytes / 2).min(1024 * MIB),

@@ -49,10 +49,12 @@ impl<S> Store<S> {
     /// Consecutive values of `check_index` cover all files.
     pub fn verify_file_lengths(&self, check_index: usize) -> Result<()> {
         let checkpoint = self.get_checkpoint();
-        let files = Vec::from_iter(checkpoint.manifest.iter_files());
-        let mut chunks = files.chunks(FILES_PER_CHECK);
-        let chunk_index = check_index % chunks.len().max(1);
-        for record in chunks.nth(chunk_index).unwrap_or_default() {
+        let files = || checkpoint.manifest.iter_files();
+        let chunk_index = check_index % files().count().div_ceil(FILES_PER_CHECK).max(1);
+        for record in files()
+            .skip(chunk_index * FILES_PER_CHECK)
+            .take(FILES_PER_CHECK)
+        {
             let path = self.directory.get_file_path(record.number);
             let file = open_durable_file(&*self.directory.file_system, &path, OpenMode::Read)?;
             let length = file.get_length().context("access", &path)?;

@@ -1,12 +1,14 @@
-//! One step of a merge, which writes about one file.
+//! One step of a merge, which writes about one file on each of its threads.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::thread;
 
 use waybill_sstable::Codes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::compaction::scheduler::Job;
+use crate::compaction::split::choose_split_keys;
 use crate::compaction::{expiry, garbage};
 use crate::key::{KeyRange, LookupKey};
 use crate::layer::Layer;
@@ -20,57 +22,47 @@ use crate::{FoldedEntry, IoMode, ReadError, Result, Store, StoreOptions};
 
 const CACHE_SAMPLE_COUNT: usize = 16;
 
-impl<S> Store<S> {
+/// Where a part of a merge has ended.
+enum MergeEnd {
+    Complete,
+    /// The rest begins at this key.
+    Before(Vec<u8>),
+    Interrupted,
+}
+
+impl<S: Send + Sync> Store<S> {
     /// Returns the runs that replace those of `job`, or `None` if the step was interrupted.
     pub(super) fn run_merge_step(
         &self,
         job: &Job,
         step_bytes: u64,
     ) -> Result<Option<Vec<Arc<Run>>>> {
-        let (mut builder, inputs) = self.begin_output(job, step_bytes);
+        let thread_count = (step_bytes / self.options.file_bytes) as usize;
+        let file_bytes = step_bytes.min(self.options.file_bytes);
+        let (mut builder, inputs) = self.begin_output(job, file_bytes);
         let layers: Vec<_> = inputs.iter().cloned().map(Layer::Run).collect();
-        let mut movable_files = list_movable_files(job, inputs, &self.options).into_iter();
-        let mut position = inputs[0].record.start_key.clone().unwrap_or_default();
-        let next_key = 'step: loop {
-            let movable_file = movable_files.next();
-            let options = IteratorOptions::sequential(KeyRange {
-                lower: &position,
-                upper: movable_file.map(|(_, file)| file.get_first_key()),
-            });
-            let mut iterator =
-                MergingIterator::open(&layers, options).map_err(ReadError::into_storage_error)?;
-            while let Some(entry) = iterator.get_entry() {
-                if self.is_interrupted() {
-                    return Ok(None);
-                }
-                if builder.get_written_bytes() >= step_bytes.max(1) {
-                    break 'step Some(entry.key.to_vec());
-                }
-                if entry.value.is_operand() {
-                    let (key, folded) = iterator.fold_operands(self.operator, job.is_bottom);
-                    self.complete_fold(job, key, folded, &mut builder)?;
-                    let (version, value) = (folded.get_version(), folded.get_value());
-                    add_entry_if_needed(
-                        &mut builder,
-                        job,
-                        IteratorEntry {
-                            key,
-                            version,
-                            value,
-                        },
-                        None,
-                    )?;
-                } else {
-                    add_entry_if_needed(&mut builder, job, entry, iterator.get_codes())?;
-                }
-                iterator.advance().map_err(ReadError::into_storage_error)?;
-            }
-            drop(iterator);
-            let Some((run, file)) = movable_file else {
-                break None;
-            };
-            builder.add_file(run, file)?;
-            position = [file.get_last_key(), &[0]].concat();
+        let movable_files = list_movable_files(job, inputs, &self.options);
+        let start_key = inputs[0].record.start_key.clone().unwrap_or_default();
+        let mut split_keys = match thread_count {
+            0 | 1 => Vec::new(),
+            _ => choose_split_keys(
+                inputs,
+                &start_key,
+                file_bytes - file_bytes / 8,
+                thread_count,
+            ),
+        };
+        if let Some((_, file)) = movable_files.first() {
+            split_keys.retain(|key| **key <= *file.get_first_key());
+        }
+        let end = match split_keys.len() {
+            0 | 1 => self.merge_one_file(job, &layers, (start_key, movable_files), &mut builder)?,
+            _ => self.merge_in_parallel(job, &layers, (start_key, split_keys), &mut builder)?,
+        };
+        let next_key = match end {
+            MergeEnd::Complete => None,
+            MergeEnd::Before(key) => Some(key),
+            MergeEnd::Interrupted => return Ok(None),
         };
         let (output, written_bytes) = match next_key {
             Some(_) => builder.finish([], inputs.len())?,
@@ -86,6 +78,107 @@ impl<S> Store<S> {
             None => replacement.retain(|run| !run.is_empty()),
         }
         Ok(Some(replacement))
+    }
+
+    /// Merges from `position` on, and takes over `movable_files`, until `builder` has written a file.
+    fn merge_one_file(
+        &self,
+        job: &Job,
+        layers: &[Layer],
+        (mut position, movable_files): (Vec<u8>, Vec<(&Run, &Arc<TableFile>)>),
+        builder: &mut RunBuilder<'_>,
+    ) -> Result<MergeEnd> {
+        let (mut movable_files, max_bytes) = (movable_files.into_iter(), builder.get_file_bytes());
+        loop {
+            let movable_file = movable_files.next();
+            let range = KeyRange {
+                lower: &position,
+                upper: movable_file.map(|(_, file)| file.get_first_key()),
+            };
+            let end = self.merge_range(job, layers, range, builder, max_bytes)?;
+            let (MergeEnd::Complete, Some((run, file))) = (&end, movable_file) else {
+                return Ok(end);
+            };
+            builder.add_file(run, file)?;
+            position = [file.get_last_key(), &[0]].concat();
+        }
+    }
+
+    /// Merges from `start_key` up to the last of `split_keys`, with one thread for each range.
+    fn merge_in_parallel(
+        &self,
+        job: &Job,
+        layers: &[Layer],
+        (start_key, mut split_keys): (Vec<u8>, Vec<Vec<u8>>),
+        builder: &mut RunBuilder<'_>,
+    ) -> Result<MergeEnd> {
+        let merge_part = |lower, upper, mut part: RunBuilder<'_>| {
+            let range = KeyRange { lower, upper };
+            match self.merge_range(job, layers, range, &mut part, u64::MAX)? {
+                MergeEnd::Complete => part.finish([], 0).map(Some),
+                _ => Ok(None),
+            }
+        };
+        let parts: Vec<_> = thread::scope(|scope| {
+            let ranges = [&start_key].into_iter().chain(&split_keys).zip(&split_keys);
+            let threads = Vec::from_iter(ranges.map(|(lower, upper)| {
+                let part = builder.create_part();
+                scope.spawn(|| merge_part(&lower[..], Some(&upper[..]), part))
+            }));
+            (threads
+                .into_iter()
+                .map(|thread| thread.join().expect("a merge does not panic")))
+            .collect()
+        });
+        for part in parts {
+            let Some((run, written_bytes)) = part? else {
+                return Ok(MergeEnd::Interrupted);
+            };
+            builder.add_part(&run, written_bytes)?;
+        }
+        Ok(MergeEnd::Before(
+            split_keys.pop().expect("there are several"),
+        ))
+    }
+
+    /// Adds the entries in `range` to `builder`, until it has written `max_bytes`.
+    fn merge_range(
+        &self,
+        job: &Job,
+        layers: &[Layer],
+        range: KeyRange<'_>,
+        builder: &mut RunBuilder<'_>,
+        max_bytes: u64,
+    ) -> Result<MergeEnd> {
+        let mut iterator = MergingIterator::open(layers, IteratorOptions::sequential(range))
+            .map_err(ReadError::into_storage_error)?;
+        while let Some(entry) = iterator.get_entry() {
+            if self.is_interrupted() {
+                return Ok(MergeEnd::Interrupted);
+            }
+            if builder.get_written_bytes() >= max_bytes.max(1) {
+                return Ok(MergeEnd::Before(entry.key.to_vec()));
+            }
+            if entry.value.is_operand() {
+                let (key, folded) = iterator.fold_operands(self.operator, job.is_bottom);
+                self.complete_fold(job, key, folded, builder)?;
+                let (version, value) = (folded.get_version(), folded.get_value());
+                add_entry_if_needed(
+                    builder,
+                    job,
+                    IteratorEntry {
+                        key,
+                        version,
+                        value,
+                    },
+                    None,
+                )?;
+            } else {
+                add_entry_if_needed(builder, job, entry, iterator.get_codes())?;
+            }
+            iterator.advance().map_err(ReadError::into_storage_error)?;
+        }
+        Ok(MergeEnd::Complete)
     }
 
     /// Returns the builder of the output of `job`, and the inputs.

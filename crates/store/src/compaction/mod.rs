@@ -13,6 +13,7 @@ pub(crate) mod read_cost;
 mod reclaim;
 mod scheduler;
 mod space;
+mod split;
 pub(crate) mod tiering;
 
 use std::sync::Arc;
@@ -55,7 +56,10 @@ impl<S> Store<S> {
     ///
     /// Several threads may call this at once. After an I/O error, a later call repeats the work.
     /// After corruption, the affected runs stay as they are until a repair, or a scrub pass without an error.
-    pub fn run_compaction(&self) -> Result<bool> {
+    pub fn run_compaction(&self) -> Result<bool>
+    where
+        S: Send + Sync,
+    {
         self.run_with_cleanup(|| {
             if self.is_interrupted() {
                 return Ok(false);
@@ -206,7 +210,10 @@ impl<S> Store<S> {
     }
 
     /// Returns the runs that replace those of `job`, or `None` if it was interrupted.
-    fn run_job(&self, job: &Job) -> Result<Option<Vec<Arc<Run>>>> {
+    fn run_job(&self, job: &Job) -> Result<Option<Vec<Arc<Run>>>>
+    where
+        S: Send + Sync,
+    {
         let replacement = match &job.kind {
             JobKind::Merge { step_bytes } => return self.run_merge_step(job, *step_bytes),
             JobKind::RemoveFiles(run) => Some(run.clone()),

@@ -16,6 +16,9 @@ use crate::run::Run;
 use crate::state::DurableTable;
 use crate::{StoreOptions, TableId};
 
+/// A merge uses several threads while its remaining input would fill this many files.
+const MIN_PARALLEL_FILE_COUNT: u64 = 32;
+
 pub(crate) struct TablePlanner<'a> {
     pub id: TableId,
     pub table: &'a DurableTable,
@@ -102,7 +105,13 @@ impl TablePlanner<'_> {
     fn continue_merge(&self, range: Range<usize>) -> Option<Job> {
         let (mut step_bytes, mut budget_bytes) =
             (self.options.file_bytes, self.budget.continuation_bytes);
-        if step_bytes > budget_bytes {
+        let parallel_bytes = step_bytes * self.options.merge_thread_count as u64;
+        let input_bytes = sum_lengths(&self.runs[range.start + 1..range.end]);
+        // A thread can write two files, and other merges need space too.
+        if input_bytes >= MIN_PARALLEL_FILE_COUNT * step_bytes && 8 * parallel_bytes <= budget_bytes
+        {
+            step_bytes = parallel_bytes;
+        } else if step_bytes > budget_bytes {
             let estimate = self.estimate_output(range.start + 1..range.end);
             if estimate.frees_space() {
                 step_bytes = self.budget.get_reclaim_step_bytes(self.options);

@@ -16,7 +16,7 @@ use crate::state::{DurableTable, DurableTables};
 use crate::{StoreOptions, TableId, TableOptions};
 
 pub(crate) enum JobKind {
-    /// One step of a merge, which writes about `step_bytes`.
+    /// One step of a merge, which writes about `step_bytes`, on one thread for each whole file.
     Merge {
         step_bytes: u64,
     },

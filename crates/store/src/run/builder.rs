@@ -126,6 +126,31 @@ impl<'a> RunBuilder<'a> {
         self.is_cold = true;
     }
 
+    /// Returns the length at which a file is finished.
+    pub fn get_file_bytes(&self) -> u64 {
+        self.file_bytes
+    }
+
+    /// Returns a builder with the same settings, whose run [`Self::add_part`] takes.
+    pub fn create_part(&self) -> Self {
+        let mut part = Self::new(
+            self.directory,
+            self.key_prefix,
+            self.file_bytes,
+            self.file_bytes,
+        );
+        (part.is_cold, part.symbols) = (self.is_cold, self.symbols.clone());
+        part.set_min_version(u64::MAX);
+        part
+    }
+
+    /// Appends the files of `part`, for which its builder has written `written_bytes`.
+    pub fn add_part(&mut self, part: &Run, written_bytes: u64) -> Result<()> {
+        self.lower_min_version(part.record.min_version);
+        self.written_bytes += written_bytes;
+        (part.files.iter()).try_for_each(|file| self.add_file(part, file))
+    }
+
     /// Returns the total length of the files that this builder has finished.
     pub fn get_written_bytes(&self) -> u64 {
         self.written_bytes

@@ -1,8 +1,8 @@
 //! The effect of compaction on run counts, disk space and written bytes.
 
 use waybill_store::{
-    Concatenation, EntryValue, IoMode, MergeOperator, MergeOutcome, RowWrite, ScanOptions,
-    StoreOptions, TableOptions, WriteLoad,
+    Concatenation, EntryValue, IoMode, KeyPrefix, MergeOperator, MergeOutcome, RowWrite,
+    ScanOptions, StoreOptions, TableOptions, WriteLoad,
 };
 
 use crate::fixture::*;
@@ -360,4 +360,49 @@ fn operands_count_as_garbage_only_if_newer_ones_supersede_them() {
         assert!(expected_run_counts.contains(&run_count), "{run_count}");
         assert_matches_model(&fixture.store.get_view());
     }
+}
+
+#[test]
+fn long_merge_writes_several_files_per_step_and_survives_crashes_between_them() {
+    const FILE_BYTES: u64 = 64 << 10;
+    let measure_parallel_share = |merge_thread_count| {
+        let options = StoreOptions {
+            file_bytes: FILE_BYTES,
+            merge_thread_count,
+            merge_ratio: 2.0,
+            ..StoreOptions::default()
+        };
+        let table_options = TableOptions {
+            key_prefix: KeyPrefix::None,
+            expires: false,
+        };
+        let mut fixture = Fixture::with_table(options, table_options);
+        for run_index in 0..10 {
+            fixture.put_rows((0..15_000).map(|index| index * 7 + run_index));
+            fixture.delete_index_range(run_index * 9000..run_index * 9000 + 50);
+            fixture.complete_checkpoint();
+        }
+        let mut steps = Vec::new();
+        while let initial_bytes = fixture.store.get_statistics().compacted_bytes
+            && fixture.store.run_compaction().unwrap()
+        {
+            let step_bytes = fixture.store.get_statistics().compacted_bytes - initial_bytes;
+            steps.extend((step_bytes > 0).then_some(step_bytes));
+            if step_bytes > 0 && steps.len() % 20 == 0 {
+                fixture = fixture.recover(fixture.file_system.simulate_power_loss());
+            }
+        }
+        assert!(fixture.get_table_statistics().run_count <= 3);
+        assert_matches_model(&fixture.store.get_view());
+        fixture.run_until_idle();
+        fixture.assert_no_unreferenced_files();
+        let max_bytes = 2 * FILE_BYTES * merge_thread_count as u64;
+        assert!(steps.iter().all(|&bytes| bytes <= max_bytes), "{steps:?}");
+        let long_steps = steps.iter().filter(|&&bytes| bytes > FILE_BYTES * 3 / 2);
+        long_steps.sum::<u64>() as f64 / steps.iter().sum::<u64>() as f64
+    };
+    let [serial_share, parallel_share] = [1, 4].map(measure_parallel_share);
+    assert_eq!(serial_share, 0.0);
+    // The last 32 files use one thread. So does a step where all ten inputs cross into a new file.
+    assert!(parallel_share > 0.5, "{parallel_share}");
 }

@@ -159,6 +159,7 @@ impl Workload {
         let mut random = SmallRng::seed_from_u64(seed);
         let options = StoreOptions {
             insert_thread_count: 1,
+            merge_thread_count: 1,
             spare_bytes: [0, 64 << 10][seed as usize % 2],
             // With the maximum, the disk always counts as low.
             disk_reserve_bytes: [0, u64::MAX][seed as usize / 14 % 2],
