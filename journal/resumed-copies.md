@@ -29,3 +29,15 @@ The follower used to halt until its restart, so that no re-seed would hide the d
 A table file now [heals](online-repair.md) within seconds, so the follower keeps its files and tries again.
 
 A range request to `rclone serve s3` was answered with status 200, which the client refuses. So after any error, a resumed file is fetched whole once.
+
+## Starting from the repository
+
+Beyond the retention, an outage still cost a copy although a continuous backup held the missed log.
+
+| Option | Result |
+|---|---|
+| The running follower switches to the archive when its upstream offers a seed | Not built. It puts object storage into the follower's state machine and its simulation |
+| **A step before the node starts** | Chosen. It appends archived frames as an upstream would, and the ordinary handshake then judges the result |
+
+The step covers a machine that was down, which is the usual long outage, and an empty follower. It does not cover a running follower that was cut off for longer than the retention.
+The node neither answers nor votes meanwhile, so the step is skipped when the upstream is absent: an election may need this node.

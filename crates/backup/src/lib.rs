@@ -14,6 +14,7 @@ mod archive;
 mod audit;
 mod aws_credentials;
 mod backup;
+mod catch_up;
 mod checkpoint_download;
 mod checkpoint_schedule;
 mod checkpoint_upload;
@@ -43,6 +44,7 @@ mod time_target;
 mod writer;
 
 pub use backup::{BackupOptions, BackupReport, run_backup};
+pub use catch_up::StartingFollower;
 pub use inventory::RestorableRange;
 pub use repair::{RepairOptions, RepairReport, repair_node};
 pub use repository::{Gap, Repository};

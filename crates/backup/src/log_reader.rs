@@ -12,7 +12,7 @@ use crate::{Repository, is_corruption};
 
 const MAX_CONCURRENT_DOWNLOAD_COUNT: usize = 4;
 /// The most frames of a merged object.
-const MAX_FRAME_COUNT: u64 = (OBJECT_BYTES / FRAME_HEADER_BYTES) as u64;
+pub const MAX_FRAME_COUNT: u64 = (OBJECT_BYTES / FRAME_HEADER_BYTES) as u64;
 
 impl Repository {
     /// Passes the frames of `path` after `after_lsn` to `consume`, in order.

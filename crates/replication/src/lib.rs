@@ -19,6 +19,7 @@ mod error;
 mod failover;
 mod follower;
 mod lag;
+mod new_follower;
 mod node;
 mod node_file;
 mod node_state;
@@ -46,6 +47,7 @@ pub use failover::{
     AdminCommand, AdminError, AdminResult, Call, CallId, JUMP_LENGTH, LoggedChange, PromoteOptions,
 };
 pub use lag::UNKNOWN_LAG;
+pub use new_follower::NewFollower;
 pub use node::Node;
 pub use node_file::Role;
 pub use node_state::{NodeState, StageDriver};

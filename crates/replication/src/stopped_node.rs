@@ -138,6 +138,12 @@ impl StoppedNode {
             && self.record.original_address.as_deref() != Some(address)
     }
 
+    /// Must precede the addition of frames of `term` to the log.
+    pub fn raise_term(&mut self, term: u64) -> Result<(), StorageError> {
+        self.record.term = self.record.term.max(term);
+        self.write_contents(self.record.contents)
+    }
+
     /// Returns the directory in which a replacement of the log is built.
     pub fn get_replacement_log_directory(&self) -> PathBuf {
         self.directory.join(SEED_LOG_DIRECTORY)

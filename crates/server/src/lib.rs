@@ -46,6 +46,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::signal::unix::{SignalKind, signal};
+use waybill_engine::DatabaseOptions;
+use waybill_net::Connector;
 pub use waybill_protocol::parse_duration;
 use waybill_replication::{Node, NodeError};
 use waybill_vfs::OsFileSystem;
@@ -142,7 +144,13 @@ impl ServerError {
 ///
 /// Periodically, and near the memory limit, it calls `release_free_heap`, which should make the
 /// global allocator return its free memory to the kernel.
-pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<(), ServerError> {
+///
+/// `prepare_directory` runs before the node listens, and while SIGTERM still ends the process at once.
+pub fn run_server(
+    mut options: ServeOptions,
+    release_free_heap: fn(),
+    prepare_directory: fn(&ServeOptions, &DatabaseOptions, &Connector),
+) -> Result<(), ServerError> {
     let limits = ResourceLimits::detect(&options)?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
@@ -150,6 +158,7 @@ pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<
     let _runtime_guard = runtime.enter();
     let reloader = CredentialReloader::start(&options.security)?;
     let (security, connector) = Security::load(&options.security, None)?;
+    prepare_directory(&options, &options.get_database_options(&limits), &connector);
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let listener = runtime.block_on(Listener::bind(&options.listen, &security))?;

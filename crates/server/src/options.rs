@@ -47,6 +47,10 @@ pub struct ServeOptions {
     /// primary [default: the logged value, which starts at 0 and becomes 1 with the third node]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(..=15))]
     pub sync_followers: Option<u8>,
+    /// Before a follower starts, take its first copy, and the log that its upstream no longer has,
+    /// from this backup: a directory, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "LOCATION")]
+    pub repository: Option<String>,
     /// Keep this follower from becoming a voter
     #[arg(long, requires = "follow")]
     pub no_vote: bool,
@@ -150,7 +154,7 @@ impl ServeOptions {
         }
     }
 
-    fn get_database_options(&self, limits: &ResourceLimits) -> DatabaseOptions {
+    pub(crate) fn get_database_options(&self, limits: &ResourceLimits) -> DatabaseOptions {
         let defaults = DatabaseOptions::default();
         DatabaseOptions {
             memory_limit_bytes: limits.memory_bytes,

@@ -1,9 +1,15 @@
 //! `waybill serve`
 
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use anyhow::Result;
+use tokio::runtime::Runtime;
+use waybill_backup::StartingFollower;
+use waybill_client::Connector;
+use waybill_engine::DatabaseOptions;
 pub use waybill_server::ServeOptions as Options;
+use waybill_vfs::OsFileSystem;
 
 use crate::logging;
 use crate::ownership::reject_other_owner;
@@ -20,9 +26,31 @@ pub fn run(options: Options) -> Result<ExitCode> {
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MS) };
     reject_other_owner(&options.data_dir, "node")?;
     logging::start_writer_thread()?;
-    waybill_server::run_server(options, release_free_heap)?;
+    waybill_server::run_server(options, release_free_heap, catch_up_from_repository)?;
     logging::wait_for_queued_lines();
     Ok(ExitCode::SUCCESS)
+}
+
+/// After a failure, the follower depends on its upstream alone.
+fn catch_up_from_repository(
+    options: &Options,
+    database_options: &DatabaseOptions,
+    connector: &Connector,
+) {
+    let (Some(location), Some(upstream_address)) = (&options.repository, &options.follow) else {
+        return;
+    };
+    let follower = StartingFollower {
+        file_system: Arc::new(OsFileSystem),
+        directory: &options.data_dir,
+        upstream_address,
+        connector,
+        options: database_options,
+    };
+    let catch_up = || Runtime::new()?.block_on(follower.catch_up(location));
+    if let Err(error) = catch_up() {
+        tracing::warn!("starting without --repository: {error:#}");
+    }
 }
 
 fn release_free_heap() {

@@ -1,5 +1,6 @@
 //! `waybill backup` and `waybill restore`.
 
+mod catch_up;
 mod clock_steps;
 mod costs;
 mod credentials;

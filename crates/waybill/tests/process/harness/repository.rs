@@ -106,6 +106,11 @@ impl Repository {
         Some((repository, filter))
     }
 
+    /// Returns the option that names a repository in a directory.
+    pub fn format_option(&self) -> String {
+        format!("--repository {}", self.directory.path().display())
+    }
+
     pub fn build_command(&self, arguments: &str) -> Command {
         let mut command = build_command(arguments);
         command.env_clear().arg("--repository");
