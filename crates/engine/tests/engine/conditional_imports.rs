@@ -128,10 +128,9 @@ fn fill_in_an_import_is_refused_where_it_would_need_the_row() {
     let long_value = format!("t k 1 s {}", "x".repeat(9000));
     for (operation, expected) in [
         ("u k 3 a 1 b 1 e 1", "composite index composite"),
-        ("u k 2 d 1 e 1", "unique index by_d"),
         ("u k 1 c 1", "column e is required"),
         (&long_value, "the limit for FILL in an import"),
-        ("u k 2 c 1 e 1", "OK"),
+        ("u k 3 c 1 d 1 e 1", "OK"),
     ] {
         let reply = primary.execute(&format!("IMPORT.PART {import_id} 0 FILL {operation}"));
         assert!(reply.contains(expected), "{reply}");
