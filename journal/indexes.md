@@ -1,0 +1,90 @@
+# Secondary indexes
+
+## The problem
+
+In a trial as a carrier's ledger, six questions needed six derived tables, and every writer had to maintain them. An import, a backfill or an expiry broke them silently.
+An index must know the old row to delete its entry. But imports, range deletes and expiry are fast because they read no row, and replay must read none.
+
+## Layout
+
+An index is a hidden table of the store. Its key is the order-preserving values, then the row's key. The primary logs entries as records of the commit, so followers,
+seeds, repairs and backups need no new logic. A table without an index takes none of these paths.
+
+## Who deletes an old entry?
+
+| Policy | Commits | Imports, range deletes, expiry | Reads |
+|---|---|---|---|
+| Eager | Read the old row | Read every old row | Trust entries |
+| Validated | Only add | Only add | Compare each entry with its row |
+| Hybrid, chosen | Read the old row | Only add | Compare |
+
+Both alternatives are in f81c053, "Try purely validated and purely eager index entries", with their script; a4be6eb reverts it.
+The table has two indexes. Each cell is the range of three runs on a busy machine, so only large ratios mean something.
+
+| 1,000,000 `PUT`s on 20,000 rows | Hybrid | Validated |
+|---|--:|--:|
+| Server CPU time for the writes, s | 7.5 to 8.2 | 5.2 to 6.6 |
+| Count of one status, ms | 3.5 to 9.4 | 16 to 33 |
+| The 10 oldest rows, ms | 11 to 13 | 198 to 380 |
+| Sweep afterwards, s | None | 15 to 23 |
+
+| An import that replaces 500,000 rows | Hybrid | Eager |
+|---|--:|--:|
+| Server CPU time for the import, s | 1.9 to 2.5 | 3.3 to 4.0 |
+| Count of one status, ms | 104 to 278 | 67 to 144 |
+| The 10 oldest rows before the sweep, ms | 260 to 476 | 0.6 to 2.4 |
+| Count after the sweep, ms | 18 to 37 | 9 to 12 |
+
+Validated writes are about 30% cheaper, but on hot rows the index grows with the writes, and a queue-like read is 20 times slower. Eager imports cost 75% more with all rows
+in memory, which is their best case. They are also not exact: a commit between a part and the import's commit changes the old row. The hybrid pays with slow reads
+at the head of a replaced range until the sweep has passed it, about 10 s here.
+
+Even the hybrid needs 11 ms for the oldest rows of a hot index. The likely cause is the tombstones before them, which only a merge removes. I did not profile it.
+
+## A logged sweep instead of a compaction filter
+
+The first design dropped stale entries in merges. I did not build it, because:
+
+- Nodes merge independently, so their indexes would differ, and no node could know that none is stale. A sweep's result is logged, and a `COUNT` on an exact index reads no row.
+- Each test is a random read inside a merge, which delays merges, and in the end commits.
+- The store would have to know rows, and the row cache assumes that merges change nothing.
+
+The price is log volume and LSNs for the deletes. To spare the disk after a large expiry, the sweep samples one in 32 cold rows, and the index then stays inexact.
+
+**The sweep's position was first kept in memory.** A simulated cluster with an election every 3 s never finished one. With the position in the log it was still too slow,
+because one step was pending at a time. Now up to 8 indexes are maintained at once. Builds use the same logged steps, which is why they survive crashes and failovers.
+
+## Against PostgreSQL
+
+`benchmarks/peers/indexes.py` runs both with four indexes and a sync for each commit. This is one round on a machine with two to three runnable threads per core, with a
+load generator that limited Waybill, and before the order index became unique. The answers were equal.
+
+| | Waybill | PostgreSQL 18 |
+|---|--:|--:|
+| Parcel scans per second | 51,235 | 13,072 |
+| The same from 16 Python threads | 1,655 | 1,786 |
+| Manifest import beside scans, s | 11.3 | 19.9 |
+| Building the indexes, s | 8.9 | 3.1 |
+| One order, ms | 0.29, then 0.26 | 0.18 |
+| A small customer, ms | 4.1, then 0.93 | 2.2 |
+| A customer with 47,560 rows, ms | 1,081, then 507 | 292 |
+| A depot and status, ms | 5.6, then 2.8 | 1.25 |
+| Count of stuck parcels, ms | 7.5, then 4.5 | 2.8 |
+| Counts of all depots, ms | 141, then 81 to 107 | 72 |
+
+The second figures are from a later run of Waybill alone, with [`TUPLES`](queries.md#large-answers-are-bound-by-the-client) and a tighter loop for counts.
+Writes are faster than PostgreSQL's, and most questions are still slower.
+
+## Unique indexes
+
+The key is the values alone, and the entry holds the row's key. The sequencer looks up the owner and validates it against its row, so a stale entry never causes a conflict.
+The prefetch loads both beforehand. The simulation found that it read the outdated effects of an earlier speculative execution.
+
+| Imports into a table with a unique index | Verdict |
+|---|---|
+| Refuse them | Built first. It excludes the manifest, which is where duplicates come from |
+| Check all entries at the commit | Stalls every commit for seconds |
+| Look each part up as it arrives, and guard its values until the commit | Chosen, on the guards of [imported inserts](conditional-imports.md#fail) |
+
+A guard holds two hashes for an entry: of its values, and of its values with its row. If only the first matches, another row has the values. So a repeated import of the same
+rows passes, and no key is stored. The check is conservative: an import cannot move a value from one row to another, and its size is limited by the memory for hashes.
