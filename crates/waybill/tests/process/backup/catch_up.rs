@@ -39,6 +39,7 @@ fn follower_beyond_the_retention_copies_only_the_missed_log() {
         put_thousands(&primary, "early", row_count);
         follower.assert_same_data(&primary);
         follower.connect().execute_for_number("DB.CHECKPOINT");
+        primary.connect().execute_for_number("DB.CHECKPOINT");
         let _backup = repository.start_archiving(&primary);
         follower.kill();
         put_thousands(&primary, "missed", 2000);
