@@ -24,7 +24,7 @@ pub enum Invariant {
     /// Clients never see two frames with one LSN.
     UniqueLsn,
     /// A forced promotion gives up only commits that none of its supporters holds, or that an earlier
-    /// one in its history has given up.
+    /// primary in its history has lost.
     ForcedLoss,
     /// `NoLoss` and `UniqueLsn` also hold for the commits that an asynchronous primary has shown to
     /// no other node. An old or second directory of that primary can break this undetectably.
@@ -251,7 +251,12 @@ impl EpochTree {
             let is_given_up = self
                 .list_ends(self.records[epoch_index].previous)
                 .any(|earlier| {
-                    self.records[earlier.epoch_index].is_forced
+                    let EpochRecord {
+                        is_forced,
+                        has_accepted_writes,
+                        ..
+                    } = self.records[earlier.epoch_index];
+                    (is_forced || has_accepted_writes)
                         && self.is_later(earlier.epoch_index, end.epoch_index)
                 });
             lsn > record.epoch.first_lsn

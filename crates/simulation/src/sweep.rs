@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use waybill_replication::WaitReason;
+
 use crate::faults::{FAILING_OPERATIONS, choose_disk_fault};
 use crate::world::World;
 use crate::{
@@ -79,15 +81,7 @@ fn run_scenario(seed: u64, index: NodeIndex, fault: DiskFault) -> Result<Option<
             .get_database(FOLLOWER)
             .is_some_and(|database| database.get_applied_lsn() > 20)
     })?;
-    cluster
-        .world
-        .network
-        .block_route(PRIMARY, FOLLOWER, Duration::MAX);
-    let last_sent_lsn = cluster.world.model.get_last_entry().position.lsn;
-    cluster.run_until("the log is truncated", |cluster| {
-        (cluster.get_database(PRIMARY))
-            .is_some_and(|database| database.get_log().get_start_position().lsn > last_sent_lsn)
-    })?;
+    truncate_log_during_partition(&mut cluster)?;
     cluster.world.network.cut_connections();
     cluster.world.network.heal();
     cluster.wait_for_convergence()?;
@@ -98,4 +92,31 @@ fn run_scenario(seed: u64, index: NodeIndex, fault: DiskFault) -> Result<Option<
     cluster.crash_node(index, CrashKind::PowerLoss)?;
     cluster.check_liveness()?;
     Ok(Some(cluster.get_report().counters.clone()))
+}
+
+/// Cuts the follower off until the primary's log lacks its position. A restarted primary needs the
+/// follower's vote, so the partition pauses for that.
+fn truncate_log_during_partition(cluster: &mut Cluster) -> Result {
+    let get_wait_reason =
+        |cluster: &Cluster| Some(cluster.machines[PRIMARY].get_status()?.wait?.reason);
+    let is_writable = |cluster: &Cluster| {
+        (cluster.machines[PRIMARY].get_node()).is_some_and(|node| node.get_writable().is_ok())
+    };
+    loop {
+        (cluster.world.network).block_route(PRIMARY, FOLLOWER, Duration::MAX);
+        let last_sent_lsn = cluster.world.model.get_last_entry().position.lsn;
+        let is_truncated = |cluster: &Cluster| {
+            (cluster.get_database(PRIMARY))
+                .is_some_and(|database| database.get_log().get_start_position().lsn > last_sent_lsn)
+        };
+        cluster.run_until("the log is truncated", |cluster| {
+            is_truncated(cluster)
+                || (!is_writable(cluster) && get_wait_reason(cluster) == Some(WaitReason::Voters))
+        })?;
+        if is_truncated(cluster) {
+            return Ok(());
+        }
+        cluster.world.network.heal();
+        cluster.run_until("the primary accepts writes", is_writable)?;
+    }
 }
