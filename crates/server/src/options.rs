@@ -51,6 +51,10 @@ pub struct ServeOptions {
     /// over zones [default: a zone of its own]
     #[arg(long, value_name = "NAME", value_parser = parse_zone)]
     pub zone: Option<String>,
+    /// Before a follower starts, take its first copy, and the log that its upstream no longer has,
+    /// from this backup: a directory, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "LOCATION")]
+    pub repository: Option<String>,
     /// Keep this follower from becoming a voter
     #[arg(long, requires = "follow")]
     pub no_vote: bool,
@@ -155,7 +159,7 @@ impl ServeOptions {
         }
     }
 
-    fn get_database_options(&self, limits: &ResourceLimits) -> DatabaseOptions {
+    pub(crate) fn get_database_options(&self, limits: &ResourceLimits) -> DatabaseOptions {
         let defaults = DatabaseOptions::default();
         DatabaseOptions {
             memory_limit_bytes: limits.memory_bytes,
