@@ -35,7 +35,7 @@ Merging bounds that number at low rates: in a test with 2,000 small objects, 31 
 
 A path through the log leads only to earlier uploads, so a merged object with a new upload id would be unreachable from its successors. It takes the id of its last part.
 An object whose commit time is ahead of its upload is not merged, as the new upload time would hide that from `restore --time`.
-A restore that misses an object lists again and continues, so merges need no pin, and do not disturb a restore with read-only access.
+A restore that misses an object lists again and continues, and one whose planning fails plans once more, so merges need no pin, and do not disturb a restore with read-only access.
 
 ## The rolling audit
 

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Result, bail, ensure};
+use futures_util::TryFutureExt;
 use waybill_engine::{
     Database, DatabaseOptions, EpochStart, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, SystemClock,
 };
@@ -109,7 +110,9 @@ async fn run_restore(
     options: DatabaseOptions,
 ) -> Result<RestoreReport> {
     let repository = restore.repository;
-    let (planner, plan) = plan_restore(repository, target, head.position.lsn).await?;
+    let create_plan = || plan_restore(repository, target, head.position.lsn);
+    // A backup may merge log objects during the listing, or before a time is looked up in them.
+    let (planner, plan) = create_plan().or_else(|_| create_plan()).await?;
     pin.raise_lsn(plan.checkpoint.object.position_lsn).await;
     // After the listing, because a backup records the offset of objects before it removes or skips them.
     let recorded_offset = repository.read_lsn_offset().await?;

@@ -2,6 +2,7 @@
 //! so a cluster whose connections stay open would not notice a fault before the next failover.
 
 use std::path::Path;
+use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 
 use waybill_net::{Authorities, LoadError, TlsAcceptor};
@@ -20,6 +21,8 @@ pub struct Certificate {
     validities: Vec<Validity>,
     /// The time from which the whole chain is valid.
     start_time: Option<SystemTime>,
+    /// Each `INFO` needs it, and the advertised address never changes.
+    refusal: OnceLock<Option<String>>,
 }
 
 #[derive(Clone, Copy)]
@@ -64,6 +67,7 @@ impl Certificate {
             authorities,
             validities,
             start_time,
+            refusal: OnceLock::new(),
         })
     }
 
@@ -86,9 +90,11 @@ impl Certificate {
 
     /// Returns why other nodes with the same authorities refuse the chain at `address`, apart from its dates.
     pub fn find_trust_problem(&self, address: &str) -> Option<String> {
-        let reason = self
-            .acceptor
-            .find_refusal(&self.authorities, address, self.start_time?)?;
+        let verify = || {
+            self.acceptor
+                .find_refusal(&self.authorities, address, self.start_time?)
+        };
+        let reason = self.refusal.get_or_init(verify).as_ref()?;
         Some(format!(
             "nodes that trust --tls-ca refuse the TLS certificate for {address}: {reason}"
         ))

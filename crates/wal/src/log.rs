@@ -279,7 +279,7 @@ impl Log {
     /// frames. A failed call can be repeated.
     pub fn reserve_spares(&self, frame_bytes: u64) -> Result<()> {
         let min_length = self.options.choose_segment_bytes(0);
-        (self.spares).reserve(frame_bytes, self.choose_segment_bytes(), min_length)
+        (self.spares).reserve(frame_bytes, || self.choose_segment_bytes(), min_length)
     }
 
     /// Returns the total length of the spare segments.

@@ -12,11 +12,12 @@ use crate::harness::{
     HttpFilter, Node, Repository, preload_clock_library, run_command, wait_until,
 };
 
-/// Restores the end, and calls `change` while the first request that starts with `prefix` waits.
+/// Restores with `arguments`, and calls `change` while the first request that starts with `prefix` waits.
 fn check_restore_during(
     repository: &Repository,
     filter: &HttpFilter,
     prefix: &'static str,
+    arguments: &str,
     change: impl FnOnce(),
 ) -> Node {
     let gate = Arc::new(Mutex::new(()));
@@ -27,7 +28,7 @@ fn check_restore_during(
         None
     });
     std::thread::scope(|scope| {
-        let restore = scope.spawn(|| repository.restore(""));
+        let restore = scope.spawn(|| repository.restore(arguments));
         wait_until("the restore waits", || {
             filter
                 .take_requests()
@@ -57,18 +58,24 @@ fn retention_keeps_the_objects_of_a_running_restore_until_it_ends() {
     repository.back_up(&primary, "");
     let (digest, old_paths) = (connection.get_digest(), list_checkpoints());
 
-    let restored = check_restore_during(&repository, &filter, "GET /bucket/ledger/tables/", || {
-        connection.execute_for_number("TABLE.DROP - t");
-        connection.execute_for_number("DB.CHECKPOINT");
-        repository.back_up(&primary, "--keep-checkpoints 1");
-        assert_eq!(
-            old_paths
-                .iter()
-                .map(|path| path.exists())
-                .collect::<Vec<_>>(),
-            [false, true]
-        );
-    });
+    let restored = check_restore_during(
+        &repository,
+        &filter,
+        "GET /bucket/ledger/tables/",
+        "",
+        || {
+            connection.execute_for_number("TABLE.DROP - t");
+            connection.execute_for_number("DB.CHECKPOINT");
+            repository.back_up(&primary, "--keep-checkpoints 1");
+            assert_eq!(
+                old_paths
+                    .iter()
+                    .map(|path| path.exists())
+                    .collect::<Vec<_>>(),
+                [false, true]
+            );
+        },
+    );
 
     assert_eq!(restored.connect().get_digest(), digest);
     repository.back_up(&primary, "--keep-checkpoints 1");
@@ -76,22 +83,39 @@ fn retention_keeps_the_objects_of_a_running_restore_until_it_ends() {
 }
 
 #[test]
-fn restore_outlasts_a_merge_of_its_log() {
-    let Some((repository, filter)) = Repository::serve_through_filter() else {
-        return;
-    };
-    let (primary, prefix) = (Node::create_primary(""), "bucket/ledger/log");
-    let (_, digest) = archive_small_objects(&repository, &primary, prefix, 20)
-        .pop()
-        .unwrap();
+fn restores_of_the_end_and_of_a_time_outlast_a_merge_of_their_log() {
+    for has_time in [false, true] {
+        let Some((repository, filter)) = Repository::serve_through_filter() else {
+            return;
+        };
+        let (primary, prefix) = (Node::create_primary(""), "bucket/ledger/log");
+        let (_, digest) = archive_small_objects(&repository, &primary, prefix, 20)
+            .pop()
+            .unwrap();
+        let mut arguments = String::new();
+        if has_time {
+            arguments = format!(
+                "--time {}",
+                humantime::format_rfc3339_micros(SystemTime::now())
+            );
+            primary.connect().put_rows("later/", 1);
+            repository.back_up(&primary, "");
+        }
 
-    let restored = check_restore_during(&repository, &filter, "GET /bucket/ledger/log/", || {
-        primary.connect().execute_for_number("DB.CHECKPOINT");
-        repository.back_up(&primary, "");
-        assert!(repository.list_objects(prefix).len() <= 2);
-    });
+        let restored = check_restore_during(
+            &repository,
+            &filter,
+            "GET /bucket/ledger/log/",
+            &arguments,
+            || {
+                primary.connect().execute_for_number("DB.CHECKPOINT");
+                repository.back_up(&primary, "");
+                assert!(repository.list_objects(prefix).len() <= 2);
+            },
+        );
 
-    assert_eq!(restored.connect().get_digest(), digest);
+        assert_eq!(restored.connect().get_digest(), digest);
+    }
 }
 
 #[test]
