@@ -31,6 +31,13 @@ pub enum Command<'a> {
         table: &'a [u8],
         before_lsn: u64,
     },
+    /// `TABLE.RENAMECOLUMN`, or without `new_name` `TABLE.DROPCOLUMN`.
+    ChangeColumn {
+        id: &'a [u8],
+        table: &'a [u8],
+        column: &'a [u8],
+        new_name: Option<&'a [u8]>,
+    },
     /// `TABLE.CREATE` or `TABLE.ADDCOLUMN`, which have no id but may be repeated.
     DefineColumns {
         table: &'a [u8],
@@ -76,6 +83,11 @@ pub enum Action<'a> {
     Put(Pairs<'a>),
     Insert(Pairs<'a>),
     Update(Pairs<'a>),
+    Fill(Pairs<'a>),
+    /// The only one of its commit, and under no `IF`.
+    Return {
+        column: &'a [u8],
+    },
     Increment {
         column: &'a [u8],
         delta: i64,
@@ -159,6 +171,12 @@ impl<'a> Command<'a> {
                     before_lsn: parse_number(before_lsn)?,
                 }
             }
+            b"TABLE.RENAMECOLUMN" | b"TABLE.DROPCOLUMN" => Self::ChangeColumn {
+                id: rest.take_bytes()?,
+                table: rest.take_bytes()?,
+                column: rest.take_bytes()?,
+                new_name: rest.take_bytes().ok(),
+            },
             b"TABLE.CREATE" | b"TABLE.ADDCOLUMN" => Self::DefineColumns {
                 table: rest.take_bytes()?,
                 columns: rest,
@@ -260,6 +278,11 @@ impl<'a> Arguments<'a> {
             b"PUT" => Action::Put(self.take_counted_pairs()?),
             b"INSERT" => Action::Insert(self.take_counted_pairs()?),
             b"UPDATE" => Action::Update(self.take_counted_pairs()?),
+            b"FILL" => Action::Fill(self.take_counted_pairs()?),
+            b"RETURN" => match self.take_pair()? {
+                (b"1", column) => Action::Return { column },
+                _ => bail!("the model of RETURN needs one column"),
+            },
             b"INCR" => Action::Increment {
                 column: self.take_bytes()?,
                 delta: self.take_number()?,

@@ -56,6 +56,7 @@ impl HiddenCommits {
         for commit in &outcomes.commits {
             if let Command::Commit { id, .. }
             | Command::DropTable { id, .. }
+            | Command::ChangeColumn { id, .. }
             | Command::ExpireRows { id, .. } = commit.entry.command
             {
                 rejection_windows.remove(&(id, None));

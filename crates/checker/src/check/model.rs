@@ -74,6 +74,22 @@ impl<'a> Table<'a> {
         self.columns.iter().position(|&(column, _)| column == name)
     }
 
+    /// Renames `column`, or drops it without a `new_name`. Returns `None` if that is impossible.
+    pub fn change_column(&mut self, column: &[u8], new_name: Option<&'a [u8]>) -> Option<()> {
+        let index = self.find_column(column)?;
+        match new_name {
+            Some(name) if self.find_column(name).is_some() => return None,
+            Some(name) => self.columns[index].0 = name,
+            None => {
+                self.columns.remove(index);
+                for row in (self.rows.values_mut()).filter(|row| index < row.values.len()) {
+                    row.values.remove(index);
+                }
+            }
+        }
+        Some(())
+    }
+
     /// Returns the index of `column`, and `text` converted to the column's type.
     pub fn convert_value(
         &self,
@@ -125,6 +141,8 @@ pub struct Model<'a> {
     /// The table, key and previous row of each write of the running transaction.
     undo_log: Vec<(&'a [u8], Key<'a>, Option<Row<'a>>)>,
     written_bytes: usize,
+    /// The text that the last transaction returns, if it has a `RETURN`.
+    pub returned_value: Option<Option<Vec<u8>>>,
 }
 
 impl<'a> Model<'a> {
@@ -179,7 +197,7 @@ impl<'a> Model<'a> {
         transaction: &Transaction<'a>,
         lsn: u64,
     ) -> Result<(), Rejection> {
-        self.written_bytes = 0;
+        (self.written_bytes, self.returned_value) = (0, None);
         for operation in &transaction.imported {
             self.execute_operation(operation, 0, lsn)?;
         }
@@ -229,6 +247,23 @@ impl<'a> Model<'a> {
                     let (index, datum) = table.convert_value(column, text)?;
                     values[index] = Some(datum);
                 }
+            }
+            Action::Fill(pairs) => {
+                values.extend(table.rows.get(&key).iter().flat_map(|row| &row.values));
+                values.resize(table.columns.len(), None);
+                for &(column, text) in pairs {
+                    let (index, datum) = table.convert_value(column, text)?;
+                    values[index].get_or_insert(datum);
+                }
+            }
+            Action::Return { column } => {
+                let index = table.find_column(column).ok_or(Rejection::Invalid)?;
+                let value = table.rows.get(&key).and_then(|row| row.get_value(index));
+                self.returned_value = Some(value.map(|value| match value {
+                    Datum::Integer(integer) => integer.to_string().into_bytes(),
+                    Datum::Bytes(bytes) => bytes.to_vec(),
+                }));
+                return Ok(0);
             }
             &Action::Increment { column, delta } => {
                 let (index, zero) = table.convert_value(column, b"0")?;

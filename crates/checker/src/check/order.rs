@@ -69,6 +69,7 @@ impl<'a> Timeline<'a> {
                     | Command::Resolve { .. }
                     | Command::DropTable { .. }
                     | Command::ExpireRows { .. }
+                    | Command::ChangeColumn { .. }
                     | Command::DefineColumns { .. }
             ) {
                 acknowledged_floor.add_reply(lsn, exchange);

@@ -45,6 +45,7 @@ pub fn derive_outcomes<'a>(entries: &'a [Entry<'a>], report: &mut Report) -> Res
         if let Command::Commit { id, .. }
         | Command::DropTable { id, .. }
         | Command::ExpireRows { id, .. }
+        | Command::ChangeColumn { id, .. }
         | Command::Resolve { id } = entry.command
         {
             match id {

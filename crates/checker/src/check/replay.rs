@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::command::{Command, Operation, Query};
 use super::compare::{Comparator, compare_tables};
@@ -52,6 +52,8 @@ struct Replay<'a, 'r> {
     /// The reads at the current LSN that matched the model, by the address of the reply's bytes.
     /// The recorder shares these bytes among the nodes' identical pages of a full scan.
     matched_reads: HashMap<*const u8, &'a Exchange>,
+    /// By LSN, the acknowledged attempts of each commit that names `RETURN`.
+    returning_commits: HashMap<u64, Vec<&'a Exchange>>,
     report: &'r mut Report,
 }
 
@@ -69,6 +71,7 @@ pub fn replay_history<'a>(
         uncertain_tables: find_uncertain_tables(entries, timeline),
         hidden_commits: HiddenCommits::new(entries, outcomes, timeline),
         matched_reads: HashMap::new(),
+        returning_commits: list_returning_commits(entries),
         report,
     };
     replay.model.indexes = Indexes::from_history(entries.iter().map(|entry| entry.exchange))?;
@@ -145,6 +148,22 @@ fn list_steps<'a>(
     steps
 }
 
+fn list_returning_commits<'a>(entries: &'a [Entry<'a>]) -> HashMap<u64, Vec<&'a Exchange>> {
+    let mut commits = HashMap::<_, Vec<_>>::new();
+    for Entry { exchange, command } in entries {
+        if matches!(command, Command::Commit { .. })
+            && exchange
+                .request
+                .windows(b"RETURN".len())
+                .any(|word| word == b"RETURN")
+            && let Some(lsn) = exchange.get_reported_lsn()
+        {
+            commits.entry(lsn).or_default().push(*exchange);
+        }
+    }
+    commits
+}
+
 /// A definition whose reply was lost took effect at the latest when its repetition did.
 fn find_uncertain_tables<'a>(
     entries: &'a [Entry<'a>],
@@ -196,9 +215,20 @@ impl<'a> Replay<'a, '_> {
                 }
                 self.report.statistics.import_count +=
                     u64::from(self.imports.record_publication(&transaction));
+                self.check_returned_value(lsn)?;
             }
             Command::DefineColumns { table, columns } => {
                 self.model.define_columns(table, columns.parse_columns()?)
+            }
+            Command::ChangeColumn {
+                table,
+                column,
+                new_name,
+                ..
+            } => {
+                let table = self.model.tables.get_mut(table);
+                (table.and_then(|table| table.change_column(column, new_name)))
+                    .context("the column does not exist, or its new name does")?;
             }
             // The load chooses no LSN that divides the versions of one transaction.
             Command::ExpireRows {
@@ -216,6 +246,25 @@ impl<'a> Replay<'a, '_> {
                 self.imports.record_table_drop(table, entry.exchange);
             }
             _ => unreachable!("list_steps lists only writes as Step::Write"),
+        }
+        Ok(())
+    }
+
+    /// Compares the replies to all attempts of the commit at `lsn` with the model.
+    fn check_returned_value(&self, lsn: u64) -> Result<()> {
+        let Some(value) = &self.model.returned_value else {
+            return Ok(());
+        };
+        for exchange in self.returning_commits.get(&lsn).into_iter().flatten() {
+            let reply = Value::parse(&exchange.reply)?;
+            let actual = match &reply.as_tuple::<2>()?[1] {
+                Value::Null => None,
+                actual => Some(actual.to_identifier()?),
+            };
+            ensure!(
+                actual == *value,
+                "it returns {actual:?}, expected {value:?}"
+            );
         }
         Ok(())
     }
@@ -287,9 +336,9 @@ impl<'a> Replay<'a, '_> {
                 }
                 Claim::Rejected(self.imports.expand_commit(operations, exchange)?, rejection)
             }
-            Command::DropTable { table, .. } | Command::ExpireRows { table, .. } => {
-                Claim::TableAbsent(vec![table])
-            }
+            Command::DropTable { table, .. }
+            | Command::ExpireRows { table, .. }
+            | Command::ChangeColumn { table, .. } => Claim::TableAbsent(vec![table]),
             Command::Read { queries, .. } => {
                 let queries = queries.parse_queries()?;
                 if matches!(&queries[..], [Query::Find { find, .. }] if find.index.is_some_and(is_temporary_index))

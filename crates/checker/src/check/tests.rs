@@ -411,6 +411,26 @@ fn detects_wrong_schema_changes() {
 }
 
 #[test]
+fn detects_wrong_returned_values_and_column_changes() {
+    assert_detects(
+        "COMMIT a FILL t x 2 n 1 s v FILL t x 1 n 5 RETURN t x 1 n -> [2 '1]
+         TABLE.RENAMECOLUMN b t s r -> 3
+         TABLE.DROPCOLUMN c t n -> 4
+         COMMIT a FILL t x 2 n 1 s v FILL t x 1 n 5 RETURN t x 1 n -> [2  '1]
+         COMMIT d RETURN t y 1 r -> [5 nil]
+         1.0 READ GET t x -> [5 [[x 2 [r v]]]]",
+        &[
+            ("[2 '1]", "[2 '5]", Serializability),
+            ("[2  '1]", "[2 nil]", Serializability),
+            ("[5 nil]", "5", Serializability),
+            ("[r v]", "[s v]", ReadState),
+            ("[r v]", "[r v n '1]", ReadState),
+            ("c t n", "c t s", Serializability),
+        ],
+    );
+}
+
+#[test]
 fn detects_moving_snapshots_and_unequal_digests() {
     assert_detects(
         "SNAPSHOT.OPEN -> [1 s]

@@ -63,21 +63,36 @@ fn run_table_life_cycle(
     *stale_import = Some(import);
     write_and_read(client, table, lsn);
 
-    let id = client.generate_name();
-    let request = Request::new("TABLE.EXPIRE")
-        .add_bytes(&id)
-        .add_words(&format!("{table} BEFORE {lsn}"))
-        .encode();
-    let lsn = client.execute_commit(&Commit { id, request })?;
+    let lsn = execute_with_id(client, "TABLE.EXPIRE", &format!("{table} BEFORE {lsn}"))?;
     write_and_read(client, table, lsn);
 
-    let id = client.generate_name();
-    let request = Request::new("TABLE.DROP")
-        .add_bytes(&id)
-        .add_bytes(table)
-        .encode();
-    let lsn = client.execute_commit(&Commit { id, request })?;
+    change_columns(client, table)?;
+    let lsn = execute_with_id(client, "TABLE.DROP", table)?;
     write_and_read(client, table, lsn);
+    Some(())
+}
+
+fn execute_with_id(client: &mut Client, name: &str, words: &str) -> Option<u64> {
+    let id = client.generate_name();
+    let request = Request::new(name).add_bytes(&id).add_words(words).encode();
+    client.execute_commit(&Commit { id, request })
+}
+
+/// Renames and drops columns of `table`, and then resends a commit that names them.
+fn change_columns(client: &mut Client, table: &str) -> Option<()> {
+    let commit = client.build_commit(|request, _| {
+        request.add_words(&format!(
+            "FILL {table} a 2 label filled blob filled INCR {table} a added 1 RETURN {table} a 1 added"
+        ));
+    });
+    client.execute_commit(&commit)?;
+    execute_with_id(client, "TABLE.RENAMECOLUMN", &format!("{table} label note"))?;
+    let operations =
+        format!("FILL {table} 0 1 note renamed INCR {table} a added 1 RETURN {table} 0 1 note");
+    execute_with_id(client, "COMMIT", &operations)?;
+    let lsn = execute_with_id(client, "TABLE.DROPCOLUMN", &format!("{table} blob"))?;
+    client.execute_pipeline(&[commit.request]);
+    read_table(client, table, lsn, false);
     Some(())
 }
 
@@ -87,10 +102,16 @@ fn write_and_read(client: &mut Client, table: &str, min_lsn: u64) {
         |_| client.build_commit(|request, random| add_operations(request, random, &[table]));
     let commits: Vec<_> = (0..20).map(build_commit).collect();
     client.execute_commits(&commits);
+    read_table(client, table, min_lsn, true);
+}
+
+fn read_table(client: &mut Client, table: &str, min_lsn: u64, has_random_queries: bool) {
     let mut read = Request::new(&format!(
         "READ MINLSN {min_lsn} TIMEOUT 100 SCAN {table} LIMIT 1000"
     ));
-    add_queries(&mut read, &mut client.random, &[table]);
+    if has_random_queries {
+        add_queries(&mut read, &mut client.random, &[table]);
+    }
     let node = client
         .random
         .random_range(0..client.recorder.addresses.len());
