@@ -85,8 +85,8 @@ struct EpochTree {
     /// In the order of their first appearance.
     records: Vec<EpochRecord>,
     indexes_by_id: BTreeMap<u64, usize>,
-    /// The term and the durable log of each machine at its last observation.
-    machines: BTreeMap<NodeIndex, (u64, LogEnd)>,
+    /// The term of the pending vote and the durable log of each machine at its last observation.
+    machines: BTreeMap<NodeIndex, (Option<u64>, LogEnd)>,
     /// Each time at which a primary had acknowledged a commit beyond all earlier ones.
     acknowledgements: Vec<(Duration, LogEnd)>,
     latest_reads: BTreeMap<NodeIndex, LatestRead>,
@@ -105,9 +105,10 @@ impl History {
         &mut self,
         now: Duration,
         index: NodeIndex,
-        node: &NodeState,
+        driver: &NodeDriver,
         status: &NodeStatus,
     ) {
+        let node = &*driver.node;
         let Some((DatabaseId(id), database)) = status.database_id.zip(node.get_database()) else {
             return;
         };
@@ -115,7 +116,10 @@ impl History {
         tree.record_epochs(&epochs, index);
         let durable_lsn = database.get_log().get_durable_position().lsn;
         if let Some(end) = tree.find_log_end(&epochs, durable_lsn) {
-            tree.machines.insert(index, (status.term, end));
+            let vote = (status.term > tree.get_rank(end).0)
+                .then(|| node.describe_member(driver.get_time()).vote);
+            let vote_term = vote.flatten().map(|(term, _)| term);
+            tree.machines.insert(index, (vote_term, end));
         }
         if let (Ok(_), Some(epoch)) = (node.get_writable(), epochs.last()) {
             tree.record_writable_epoch(tree.indexes_by_id[&epoch.id]);
@@ -241,8 +245,7 @@ impl EpochTree {
         }
     }
 
-    /// Checks a new forced epoch. The nodes that have entered its term before it exists are its
-    /// supporters.
+    /// Checks a new forced epoch. The nodes that have voted in its term are its supporters.
     fn check_supporters(&mut self, epoch_index: usize) {
         let epoch = self.records[epoch_index].epoch;
         let is_discarded = |end: &LogEnd| {
@@ -264,9 +267,7 @@ impl EpochTree {
                 && !self.is_ancestor(LogEnd { lsn, ..*end }, epoch_index)
         };
         let loss = (self.machines.iter())
-            .filter(|(_, (term, end))| {
-                *term == epoch.term && self.records[end.epoch_index].epoch.term < *term
-            })
+            .filter(|(_, (vote_term, _))| *vote_term == Some(epoch.term))
             .find_map(|(&index, &(_, end))| {
                 Some((index, self.list_ends(Some(end)).find(is_discarded)?))
             });

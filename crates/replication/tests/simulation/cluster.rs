@@ -195,7 +195,7 @@ impl Cluster {
                 (self.history).record_node(
                     self.time.get_time(),
                     index,
-                    &process.node,
+                    process,
                     &process.get_status(),
                 );
             }

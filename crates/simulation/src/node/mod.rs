@@ -366,7 +366,9 @@ impl Machine {
                 Ok(()) => {
                     let status = process.driver.get_status();
                     let now = world.get_time();
-                    world.history.record_node(now, self.index, node, &status);
+                    world
+                        .history
+                        .record_node(now, self.index, &process.driver, &status);
                     if world.settings.has_latest_reads && world.choose_one_in(20) {
                         (world.history).start_latest_read(self.index, &process.driver);
                     }
