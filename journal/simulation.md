@@ -140,7 +140,7 @@ Repetitions are limited to 10 per 100 seeds. The limits apply to the seeds of `t
 
 The earlier protocol needed a history of the voters here, and an exemption for a change that may have settled. Both are gone with it.
 
-Four first guesses for the new protocol were wrong, and failed 15 of the first 3,200 seeds. None needed a change of the product.
+Four first guesses for the new protocol were wrong, and failed 13 of the first 3,200 seeds. None needed a change of the product.
 
 - Followers report an unfinished forced promotion while a slow one still runs.
 - One restart can need declarations for a voter and for a follower. The operator repeated the first to a node that refuses it, and never made the second.
@@ -158,10 +158,12 @@ It rolls back or clones one disk, or uses every override at any time, also on a 
 `History` also checks reads. A node's lag must cover every commit that it has not applied (`FreshRead`), and a `READ LATEST` must see each commit that was acknowledged before it (`LatestRead`).
 Such a read adds heartbeats, which could hide a missing one, so only a third of the simulation's seeds have them.
 
+The first check of `ForcedLoss` was wrong twice. Of two histories that have forked already, a promotion can keep only one. And a node that enters the term but refuses its vote is no supporter.
+
 ## Planted bugs
 
 `scripts/test-mutations.sh` (at first `plant-bugs.sh`) applies each patch to a temporary copy and runs only the simulation's quick tests.
-The table is from `e2ec3fe`, except for `cut-at-quorum-lsn` and `publish-before-witness` (`verification.md`). The last three must also fail a directed test, because which seeds reach a rule
+The table is from `e2ec3fe`, except for `cut-at-quorum-lsn` and `publish-before-witness` (`verification.md`). A patch can also name a directed test, because which seeds reach a rule
 changes with the code.
 
 | Patch | Caught by |
@@ -178,11 +180,24 @@ changes with the code.
 | `skip-tail-rewrite` | `NoFalseError`; it takes a failed sync, a restart and then a power loss |
 | `cut-at-quorum-lsn` | `Durability` |
 | `publish-before-witness` | `WitnessedBeforeExposure` |
-| `commit-with-too-few-syncs` | `NoFalseError`, and `commit_waits_for_the_last_of_its_followers` |
 | `keep-window-across-segments` | `NoFalseError` |
 | `skip-packed-frame-check` | `DamageDetected`, `NoFalseError` |
 | `replay-uncommitted-frames` | `FollowerPrefix`, and `recovery_replays_no_frame_that_lacks_its_quorum` |
-| `vote-for-shorter-log` | `Durability`, and `vote_goes_only_to_a_log_that_is_at_least_as_advanced` |
+
+Each patch of a failover rule names a directed test that fails with it. The second column is from about 300 seeds of `transitions` and `old-disks`,
+in one build with a switch for each bug. The script requires no violation for a patch that is marked `Simulation: missed`.
+
+| Patch | Caught in those seeds by |
+|---|---|
+| `count-restarted-voter` | `Durability` |
+| `ignore-earlier-voters`, `elect-without-followers`, `serve-unannounced-follower` | `FollowerPrefix` |
+| `elect-without-last-primary` | `Progress` |
+| `confirm-without-quorum`, `answer-latest-from-earlier-round` | `Freshness` |
+| `commit-with-too-few-syncs`, `ignore-stored-primary-term`, `reuse-lsn-after-election`, `vote-for-shorter-log` | Nothing |
+| `force-promotion-without-jump` | A panic, but no check |
+| `force-promotion-without-fetch` | Not tried. Its directed test fails by `ForcedLoss` |
+
+A commit of a frame of an earlier term is caught only by a unit test of the tracker, and so has no patch.
 
 ## Fuzzing
 

@@ -820,3 +820,15 @@ fn restart_of_an_abandoned_primary_does_not_halt_a_later_one() {
     assert!(cluster.get_node(in_use).get_writable().is_ok());
     assert!(cluster.get_node(abandoned).get_writable().is_err());
 }
+
+/// The cluster's history checks that as `ForcedLoss`.
+#[test]
+fn forced_promotion_of_a_lagging_follower_keeps_the_commits_of_its_supporter() {
+    let mut cluster = create_cluster(2, 0);
+    cluster.set_reachable(2, false);
+    cluster.commit_rows("shipped", 3, 10);
+    cluster.wait_for_convergence(1);
+    cluster.crash_node(PRIMARY);
+    cluster.set_reachable(2, true);
+    cluster.run_admin_command(2, FORCE_PROMOTE).unwrap();
+}
