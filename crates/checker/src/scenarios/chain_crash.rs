@@ -115,6 +115,7 @@ fn crash_during_import(
     }
 
     let [mut primary, mut follower] = indexes.map(|index| cluster.nodes[index].lock());
+    let term = Info::fetch(primary.address)?.get_number("term")?;
     let file_system = primary.disk.get_file_system().cloned();
     let mut crash = || crash_nodes(&mut [&mut primary, &mut follower], true, random);
     let reply = match point {
@@ -137,6 +138,10 @@ fn crash_during_import(
         }
     };
     let crash_time = recorder.get_elapsed();
+    // A synchronous primary can resign over its held sync. The successor then lacks the unshipped frame.
+    let mut running_infos = (cluster.addresses.iter()).flat_map(|&address| Info::fetch(address));
+    let has_successor =
+        running_infos.any(|info| info.get_number("term").is_ok_and(|other| other > term));
     follower.start()?;
     primary.start()?;
     primary.wait_until_serving()?;
@@ -149,7 +154,10 @@ fn crash_during_import(
         "an import survived a restart of the primary"
     );
     ensure!(
-        lsn.is_some() || point != CrashPoint::UnwitnessedCommitFrame || file_system.is_none(),
+        lsn.is_some()
+            || point != CrashPoint::UnwitnessedCommitFrame
+            || file_system.is_none()
+            || has_successor,
         "the import is absent: recovery trimmed a synced frame, or the crash preceded its sync"
     );
     ensure!(
