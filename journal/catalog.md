@@ -49,3 +49,16 @@ schema command and is stored, so any recent LSN serves as `VERSION`, the first a
 ## The digest
 
 It hashes the definitions as clients see them, and the values that a read returns. Nodes may then purge dropped values at different times.
+
+## Cost
+
+Release builds of `13509e9` and `f369494`, which has all of this and other work, ran at the same time on tmpfs. The machine had a load of 30 to 90 on 32 cores, so the figures are rough.
+One connection pipelined 300,000 commits of five operations, and then 300,000 reads of a row and ten events. The table has the server's user CPU time in µs, for seven runs.
+
+| | `13509e9` | `f369494` |
+|---|---|---|
+| Commit | 7.57, 7.63, 8.93, 8.83, 8.07, 10.00, 9.40 | 8.47, 7.37, 9.33, 8.80, 8.27, 10.60, 8.40 |
+| Read | 1.57, 1.90, 2.87, 1.53, 1.87, 1.97, 1.40 | 1.47, 2.57, 1.27, 1.33, 2.73, 1.80, 1.37 |
+
+The means for a commit are 8.63 and 8.75, a difference far below the noise. Three alternating runs of `waybill bench` at 30,000 commits/s were noisier still: 28.8, 30.9 and 38.4 against 31.0, 37.9 and 35.0.
+Instructions could not be counted: the VM has no such counter, and both builds crash at their start under Valgrind.

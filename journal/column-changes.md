@@ -23,3 +23,10 @@ Merges do not purge them yet: that needs a filter in the store, which the digest
 
 An id is never reused, so dropped columns count toward the 1,024 of a table, as they do in PostgreSQL. An import's merge can add 8 KiB to each column without reading the row,
 so that count also bounds the size of a stored row.
+
+## Mistakes of the first version
+
+Both were found by reading, while I wrote the simulation's model and merged the feed's `TYPES` option, and each has a test in a `column_changes.rs`.
+
+- An import's check compared former names only with current ones. A name that had moved to a second column and was gone again passed it.
+- A rewound table kept its later columns. If one had the name of a dropped column, the feed gave an old row that later type.

@@ -30,3 +30,16 @@ The log has plain rows, so followers, recovery and the feed know nothing of this
 - **Two imports with the same key** both go on, and the first to commit wins. Refusing the second would block the rerun of a killed import for its timeout of 60 s.
 - **Another import without `INSERT`** into the same table conflicts even if no key is shared, because its keys are not kept. Keeping them would charge every import for the memory.
 - **The hashes cost memory,** so their number is limited. They are in 256 tables, because one table of millions would rehash on the sequencer.
+
+## Cost
+
+One run each of `f369494`, on tmpfs and a busy machine, with 500,000 rows of CSV that have a text, a decimal, a timestamp and a boolean:
+
+| Import | Seconds |
+|---|--:|
+| `replace`, into four `TEXT` columns | 0.39 |
+| `replace` | 0.49 |
+| `fail`, into an empty table | 0.59 |
+| `fill`, into an empty table; into those rows | 0.39; 0.41 |
+
+Exporting the rows took 0.62 s, and 0.47 s from `TEXT` columns. Renaming one of their columns took 12 ms, including the start of `redis-cli`.
