@@ -73,7 +73,7 @@ load generator that limited Waybill, and before the order index became unique. T
 | Counts of all depots, ms | 141, then 81 to 107 | 72 |
 
 The second figures are from a later run of Waybill alone, with [`TUPLES`](queries.md#large-answers-are-bound-by-the-client) and a tighter loop for counts.
-Writes are faster than PostgreSQL's, and most questions are still slower.
+Most questions are still slower. The ratio of the writes needs a quiet machine: PostgreSQL reached 20,627 scans per second in a short run on 20,000 rows.
 
 ## Unique indexes
 
