@@ -17,3 +17,26 @@ Some [defects](bugs.md) appear about once in 100,000 seeds, so rare ones may rem
 | `lagging-follower` | `2ff89b5` | Passed with the same server code, at 40,000 commits/s and in at most 2,119 MiB per node |
 | The ledger load with one follower, and 11 imports 20 s apart | `356781d` | Lag of at most 222 ms at 40,000 commits/s, and every answer was right. Other jobs shared the cores, and 21 of 22 windows missed the mark for latency |
 
+## With three voters by default
+
+All runs shared 32 cores with other jobs, at a load average of 25 to 110. So they ran below the ledger's rate, and their times are rough.
+
+| Run | Result |
+|---|---|
+| `benchmarks/lose-primary.py` at 10,000 commits/s, 37,500 reads/s and 500,000 shipments | 20 of 20 trials lost nothing, with the earlier protocol and again with the majority protocol. With `--sync-followers 0`, the trial fails because no successor is elected |
+| `scripts/test-upgrade.py` from `2bc7889`, `154fe1c` and `13509e9` | All 20 cases passed for each |
+| `chain-crash` and `lagging-follower` at scale 0.25, with the default and with k = 0 | Three passed. `chain-crash` with the default failed by a wrong check: the held sync made the primary resign, and its successor rightly lacked an unshipped import |
+| An independent history checker with a network namespace and an ext4 volume per node: 60 s at 3,000 commits/s, for the default, k = 0 and k = 2 | No violation in 75 faults |
+| The same for 200 s at 2,000 commits/s, with overlapping disk faults or advertised IP addresses | k = 2 passed 106 faults. Three runs ended in a wait, after 69 to 90 faults, so their histories were not checked |
+
+The three waits:
+
+1. **k = 0: a voter was emptied, and the primary restarted 0.8 s later.** The replacement had the vote, but the old node id stayed a named follower for an
+   election timeout, and so the election waited for the operator. A member whose address another node has is now dropped as soon as a quorum has answered.
+2. **Three voters: the primary's disk was emptied, and its successor lost power 0.8 s later,** before the replacement had committed. That is two faults,
+   and the wait for `member remove --lost` is intended. Five voters survive it.
+3. **All five advertised IP addresses changed at once,** while the `--follow` values formed two separate groups. No node knew an address in the other group.
+   The manual had promised too much, and now says that those values must connect all voters.
+
+The runs also found two errors of `waybill-checker`. It took the error of a fenced id for unjustified if the reply to `COMMIT.RESOLVE` was lost,
+and it compared the final digests while an index build still committed.

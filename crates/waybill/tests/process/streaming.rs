@@ -121,7 +121,10 @@ fn frozen_follower_shows_as_stalled_costs_bounded_resources_and_recovers() {
         primary.get_peak_memory_bytes()
     );
     wait_until("the log shrinks to its retention", || {
-        primary.disk.get_used_bytes("wal") + primary.disk.get_used_bytes("wal/spare") < 64 << 20
+        // The reserve file holds no log. It keeps the size of the largest flush.
+        let reserve_path = primary.disk.get_data_directory().join("wal/reserve");
+        let limit_bytes = (64 << 20) + std::fs::metadata(reserve_path).unwrap().len();
+        primary.disk.get_used_bytes("wal") + primary.disk.get_used_bytes("wal/spare") < limit_bytes
     });
     follower.send_signal(Signal::CONT);
     follower.assert_same_data(&primary);
