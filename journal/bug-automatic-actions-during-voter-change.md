@@ -1,6 +1,6 @@
 # An enrollment, a resignation or an election during a change of voters gave one term two primaries
 
-- **Status:** with [one quorum function](one-quorum-protocol.md), a forced promotion takes its term from the clock, so two of them share none, and the expected failure below passes. The rest of this entry describes release 0.1.0.
+- **Status:** with [one quorum function](one-quorum-protocol.md), a forced promotion takes its term from the clock, so two of them share none, and the expected failure below passes. The rest of this entry describes release 0.2.0.
 - **Found by:** an independent tester (a model). A developer (a model) found the last three routes by reading.
 - **Symptom:** with k = 0, one side of a partition was promoted with `--accept-data-loss`. The other changed its voters, and then elected a primary too:
   - after a second enrollment, two restarts or a resignation, while a rise of k was pending;

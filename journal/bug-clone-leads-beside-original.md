@@ -1,6 +1,6 @@
 # A clone of an asynchronous primary led the same term as its original
 
-- **Status:** with [one quorum function](one-quorum-protocol.md), only an answer or `ECONNREFUSED` from the previous address ends the wait, and both expected failures below pass. A clone that takes its original's address or finds its port closed is [undetectable](../docs/promises.md#what-no-node-can-detect) with k = 0. The rest of this entry describes release 0.1.0.
+- **Status:** with [one quorum function](one-quorum-protocol.md), only an answer or `ECONNREFUSED` from the previous address ends the wait, and both expected failures below pass. A clone that takes its original's address or finds its port closed is [undetectable](../docs/promises.md#what-no-node-can-detect) with k = 0. The rest of this entry describes release 0.2.0.
 - **Found by:** an independent tester (a model). `154fe1c` has it too.
 - **Symptom:** with k = 0, a primary and a clone of its disk both acknowledge commits and pass `MAXLAG`, indefinitely. There were three triggers:
   1. The clone starts first, then the original, then the followers.

@@ -1,6 +1,6 @@
 # The old files of a finished repair make a forced promotion keep uncommitted frames
 
-- **Status:** gone with [one quorum function](one-quorum-protocol.md). A forced promotion keeps every frame, and no other term has their LSNs, unless [0.1.0 logged them](one-quorum-protocol.md#cost). The rest of this entry describes release 0.1.0.
+- **Status:** gone with [one quorum function](one-quorum-protocol.md). A forced promotion keeps every frame, and no other term has their LSNs, unless [0.2.0 logged them](one-quorum-protocol.md#cost). The rest of this entry describes release 0.2.0.
 - **Found by:** an independent tester (a model). It came with [another fix](bug-promotion-after-witness-repair.md); `154fe1c` has it too.
 - **Symptom:** a voter of `154fe1c` is repaired without its witness, catches up, becomes the primary, and is cut off with uncommitted frames. After an upgrade and `promote --without-majority`, a `MINLSN` read with an LSN of its lost successor returned an unacknowledged row instead of `DIVERGED`.
 - **Cause:** any `damaged-N/` without a valid witness made all segments of the earlier release count as committed, however old the repair was. That release does not record where its repair ended.

@@ -1,6 +1,6 @@
 # A forced promotion gave the LSNs of discarded commits another meaning
 
-- **Status:** fixed by [one quorum function](one-quorum-protocol.md). Each term has its own LSNs, so nothing is discarded, and the expected failure below passes. The rest of this entry describes release 0.1.0.
+- **Status:** fixed by [one quorum function](one-quorum-protocol.md). Each term has its own LSNs, so nothing is discarded, and the expected failure below passes. The rest of this entry describes release 0.2.0.
 - **Found by:** two independent testers (models).
 - **Symptom:** a cut-off primary has uncommitted frames. Its successor acknowledges other commits with those LSNs, and is lost with the third voter. After `promote --without-majority`,
   232 of 400 discarded LSNs passed `MINLSN` and worked as feed cursors.

@@ -1,6 +1,6 @@
 # A forced promotion after a witness repair discarded the log since the checkpoint
 
-**Status:** fixed by [one quorum function](one-quorum-protocol.md). A forced promotion keeps the whole log, so `repaired-end` and the search for old files are gone, and the expected failure below passes. The rest of this entry describes release 0.1.0.
+**Status:** fixed by [one quorum function](one-quorum-protocol.md). A forced promotion keeps the whole log, so `repaired-end` and the search for old files are gone, and the expected failure below passes. The rest of this entry describes release 0.2.0.
 
 An independent tester (a model) found it. The only survivor of a synchronous cluster had lost its witness. After `repair --accept-data-loss`
 and `promote --without-majority`, it had 0 of 200 acknowledged rows. It is a regression of [an earlier fix](bug-forced-promotion-reuses-lsns.md).

@@ -1,6 +1,6 @@
 # The refused twin of a promoted follower replaced it during a restart
 
-- **Status:** fixed by [one quorum function](one-quorum-protocol.md). An election with k = 0 needs a supporter that has led the last term, which no twin has. The expected failure below passes. The rest of this entry describes release 0.1.0.
+- **Status:** fixed by [one quorum function](one-quorum-protocol.md). An election with k = 0 needs a supporter that has led the last term, which no twin has. The expected failure below passes. The rest of this entry describes release 0.2.0.
 - **Found by:** an independent tester (a model) saw the takeover on real processes. The loss is shown in the simulation.
 - **Symptom:** with k = 0, a stopped follower is cloned at block level. The clone takes the vote, and the original keeps running, refused as a duplicate. The clone is promoted, acknowledges a commit that no follower receives, and crashes. The original becomes the primary without an operator, after an LSN jump and without that commit. The restarted clone keeps the commit on its disk, and waits for followers.
 - **Cause:** the refused process kept the node id, because it ran at `original_address`. Once the primary's address refused connections, it acted as that primary on an old disk.

@@ -129,7 +129,7 @@ primary. A follower that was far behind before stays out. A lone follower cannot
 
 ## Measurements
 
-[The manual](../docs/failover-figures.md) has the table. Its columns for 100,000 commits/s ran `a62777a` with the failover changes through `5f88666`, and the others `f911bac`, with `--window-ms 250`
+[The manual](failover-figures.md) has the table. Its columns for 100,000 commits/s ran `a62777a` with the failover changes through `5f88666`, and the others `f911bac`, with `--window-ms 250`
 and events 3 to 14 s apart. A trial lasts until the next event, so its last window can include the start of that one, as in the 455 ms of SIGTERM. The row of a follower's slow disk is from
 [the first series](#the-first-series).
 

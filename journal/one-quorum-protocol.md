@@ -2,7 +2,7 @@
 
 ## Problem
 
-Release 0.1.0 had 18 open replication bugs after 72 fixed ones, and its fixes kept causing regressions. A design review (by a model) sorted them by cause:
+Release 0.2.0 had 18 open replication bugs after 72 fixed ones, and its fixes kept causing regressions. A design review (by a model) sorted them by cause:
 
 | Cause | Open | Fixed |
 |---|---|---|
@@ -39,7 +39,7 @@ the Unix time in microseconds, or 2^16 more than the highest known term. Two ter
 
 ## Where the code departs from the review
 
-The review gave k = 0 one standby and no memory of other followers. Porting the directed tests of 0.1.0 showed that each of these was safe or available before, and would not have been:
+The review gave k = 0 one standby and no memory of other followers. Porting the directed tests of 0.2.0 showed that each of these was safe or available before, and would not have been:
 
 | Case | Rule that was added | Rejected |
 |---|---|---|
@@ -65,8 +65,10 @@ The directed tests, ported by another engineer (a model), found about 20 defects
 
 - Every restart of a primary raises the term, and a change of voters takes two LSNs.
 - With k = 0, a primary that is rolled back to before its last restart needs `--accept-data-loss`, and a follower whose disk hangs blocks a restart until it is declared lost.
+  In the simulation with old disks and k = 0, 19 of 100 seeds now end with a forced promotion; under 1 of 100 did before.
+- With k = 0 and other voters, the primary's lag is no longer 0, and that of a follower is about 50 ms higher when idle.
 - Five voters with k = 1 commit on three, not two.
 - **The code did not shrink as planned.** The review estimated 4,100 lines deleted and 900 added. The election code, node state and node file lost 5,194 lines and gained 5,250. The rules above for k = 0 took most of the saving; named
   transitions, wait reasons, zones and `READ LATEST` took the rest. Giving up the old-disk guarantees for k = 0 with more than two nodes would remove `leader/followers.rs` and much of `support.rs`.
-- Frames that a primary of 0.1.0 logged have no LSN range. If it was cut off with uncommitted frames before the upgrade, and is then forced without a majority, they can share LSNs with those of its lost successor.
+- Frames that a primary of 0.2.0 logged have no LSN range. If it was cut off with uncommitted frames before the upgrade, and is then forced without a majority, they can share LSNs with those of its lost successor.
   Its disk is the same as that of a primary whose last acknowledged commits the power loss kept from its witness, so keeping them has precedence.

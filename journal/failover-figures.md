@@ -1,6 +1,6 @@
-# Failover figures
+# Failover figures of 0.2.0
 
-These were measured with release 0.1.0, whose timers and data path are today's but whose election rules are not.
+These were measured with release 0.2.0, whose timers and data path are today's but whose election rules are not.
 
 ## Pauses
 
@@ -27,7 +27,7 @@ node's peak. Between events, commit p99 was 14 to 32 ms. No answer was wrong. Pr
 - After a slow disk, the successor serves within 1.2 to 2.9 s. At 100,000 commits/s, commit p99 is back within twice its earlier value in 2.7 s, and at worst 5.7 s.
 - A re-seed raises commit p99 from 17.9 to 20.4 ms.
 
-[The journal](../journal/hand-over.md#measurements) has the method, and the runs that test for needless elections.
+[Another entry](hand-over.md#measurements) has the method, and the runs that test for needless elections.
 
 A new primary commits only once k followers hold its whole log. In a closed loop, one of them was 200,000 frames behind, and the pause was 2.6 s.
 
@@ -44,6 +44,6 @@ and 1,000 reads/s. Each cell covers three noisy runs of 5 s.
 | Peak commits/s, at which some followers fell behind | 140,000 to 201,000 | 133,000 to 185,000 | 133,000 to 189,000 |
 | Share of the same round's peak with k = 0 | | 80% to 95% | 85% to 95% |
 
-With all nodes on 16 cores of the [32-core VM](performance.md#hardware) and one disk, three alternating peaks of 6 s gave 317, 268 and
-296 thousand commits/s with k = 0, and 283, 259 and 239 with k = 2. On all 32 cores of another such VM, commit p99 under [the ledger load](performance.md#the-ledger-load)
+With all nodes on 16 cores of the [32-core VM](../docs/performance.md#hardware) and one disk, three alternating peaks of 6 s gave 317, 268 and
+296 thousand commits/s with k = 0, and 283, 259 and 239 with k = 2. On all 32 cores of another such VM, commit p99 under [the ledger load](../docs/performance.md#the-ledger-load)
 was 13 to 19 ms with k = 0 at 100,000 commits/s, and 19 to 31 ms with k = 2 at 80,000, in three runs of 20 s each.
