@@ -192,6 +192,7 @@ impl Supervisor {
                         }
                     }
                     CampaignProgress::Won(victory) => {
+                        (context.outage.lost_ids).retain(|id| !victory.supporter_ids.contains(id));
                         let leader = Leader::new(context.node.clone(), now, victory);
                         self.role_state = RoleState::Lead(Box::new(leader));
                     }

@@ -23,6 +23,8 @@ pub(super) struct Roster<'a> {
     pub live: &'a [FollowerProgress],
     /// The voters that have been absent for long enough to lose their vote.
     pub expired_ids: Vec<NodeId>,
+    /// The followers that have synced none of the frames that they lack for the replacement timeout.
+    pub stalled_ids: Vec<NodeId>,
     /// The follower that an operator is promoting.
     pub candidate_id: Option<NodeId>,
 }
@@ -162,7 +164,10 @@ impl Roster<'_> {
     /// Returns the followers that have caught up, offer to vote, and are no voters in `set`.
     fn list_ready_followers(&self, set: &VoterSet) -> impl Iterator<Item = &FollowerProgress> {
         (self.live.iter()).filter(|follower| {
-            follower.report.offers_vote && !set.contains(follower.voter.peer.node_id)
+            let node_id = follower.voter.peer.node_id;
+            follower.report.offers_vote
+                && !set.contains(node_id)
+                && !self.stalled_ids.contains(&node_id)
         })
     }
 
@@ -185,7 +190,7 @@ impl Roster<'_> {
             .map(|follower| follower.voter.clone())
     }
 
-    /// Replaces each absent voter with a new node at its address, and each expired or unwilling one
+    /// Replaces each absent voter with a new node at its address, and each expired, stalled or unwilling one
     /// with any spare.
     fn replace_voters(&self, membership: &mut Membership) {
         for index in 0..membership.current.voters.len() {
@@ -196,8 +201,9 @@ impl Roster<'_> {
                 .map(|follower| follower.voter.clone());
             let voter = membership.current.voters.remove(index);
             let spare = || {
-                self.find_spare(membership)
-                    .filter(|_| self.is_unusable(peer.node_id))
+                self.find_spare(membership).filter(|_| {
+                    self.is_unusable(peer.node_id) || self.stalled_ids.contains(&peer.node_id)
+                })
             };
             let voter = successor.or_else(spare).unwrap_or(voter);
             membership.current.voters.insert(index, voter);

@@ -149,3 +149,22 @@ fn primary_names_the_voter_that_cannot_append_the_confirmation_of_another() {
         cluster.wait_for_convergence(index);
     }
 }
+
+#[test]
+fn spare_replaces_a_connected_voter_that_cannot_sync() {
+    let mut cluster = create_cluster(2, 1);
+    let spare = cluster.add_follower(PRIMARY);
+    let has_vote = |cluster: &Cluster, index| {
+        let membership = cluster.get_status(PRIMARY).membership.unwrap();
+        membership.has_vote(cluster.get_status(index).node_id)
+    };
+    cluster.run_for(Duration::from_secs(20));
+    assert!(has_vote(&cluster, 1) && !has_vote(&cluster, spare));
+
+    cluster.machines[1].is_log_stalled = true;
+    cluster.commit_rows("a", 1, 10);
+    cluster.wait_until(|cluster| !has_vote(cluster, 1));
+    cluster.run_for(Duration::from_secs(1));
+    cluster.crash_node(PRIMARY);
+    wait_for_successor(&mut cluster);
+}

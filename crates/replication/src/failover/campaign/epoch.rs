@@ -179,6 +179,9 @@ pub(super) fn start_epoch(
     tracing::info!(term = plan.term, lsn, mandate = ?plan.mandate, "won the election");
     Ok(Stage::Won(Box::new(Victory {
         tracker,
+        supporter_ids: (support.get_supporters().iter())
+            .map(|state| state.peer.node_id)
+            .collect(),
         may_lose_commits: needs_jump(support, plan.mandate),
         is_restart: support.get_own_state().is_resuming,
         reply: None,

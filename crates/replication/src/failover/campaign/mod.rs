@@ -77,6 +77,8 @@ enum Stage {
 /// The result of a campaign whose epoch frame is appended.
 pub(crate) struct Victory {
     pub tracker: Arc<QuorumTracker>,
+    /// The nodes that have voted, and so are not lost.
+    pub supporter_ids: Vec<NodeId>,
     pub may_lose_commits: bool,
     /// Whether the node has started as the primary, so that its `--sync-followers` applies.
     pub is_restart: bool,

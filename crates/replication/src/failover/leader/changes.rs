@@ -66,6 +66,18 @@ impl Leader {
         let timeout = self.node.options.timings.election_timeout;
         self.live = self.tracker.list_live_followers(now, timeout);
         self.candidate.take_if(|(_, deadline)| now >= *deadline);
+        let applied_lsn = self.database.get_applied_lsn();
+        self.lagging_followers = (self.live.iter())
+            .filter(|follower| follower.report.durable_lsn < applied_lsn)
+            .map(|follower| {
+                let (node_id, lsn) = (follower.voter.peer.node_id, follower.report.durable_lsn);
+                let earlier = self
+                    .lagging_followers
+                    .get(&node_id)
+                    .filter(|earlier| earlier.0 == lsn);
+                (node_id, earlier.copied().unwrap_or((lsn, now)))
+            })
+            .collect();
         let (logged, descendants) = (self.get_membership(), self.node.list_descendants());
         let membership = &logged.membership;
         let list_absent = |peers: &mut dyn Iterator<Item = &Peer>,
@@ -98,7 +110,10 @@ impl Leader {
             false => timings.election_timeout,
         };
         let expired = (self.absent_voters.iter()).filter(|&(_, &since)| now >= since + timeout);
+        let stalled = (self.lagging_followers.iter())
+            .filter(|&(_, &(_, since))| now >= since + timings.get_replacement_timeout());
         Roster {
+            stalled_ids: stalled.map(|(&node_id, _)| node_id).collect(),
             primary: self.node.get_voter(),
             live: &self.live,
             expired_ids: expired.map(|(&node_id, _)| node_id).collect(),
