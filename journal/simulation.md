@@ -128,15 +128,15 @@ All checks then apply as before: the history only grows, and all nodes converge 
 | `Followers` | A primary that acknowledges alone has restarted or lost its quorum, and a follower is lost | The same | The same | 20 | 11 |
 | `NewFollower` | With k = 0, the oldest followers are lost | No new follower streams | The same | 5 | 1.3 |
 | `Majority` | Most synchronous voters are lost | No frame commits | `promote --accept-data-loss --without-majority` | 5 | 0.1 |
-| `LastPrimary` | The disk on which a primary has acknowledged alone is lost, or from before its term | The same | The same | 20 | 6, and 19 with k = 0 only |
-| `RepeatedOverride` | A node is in the term of a forced promotion that has no frame | The same, unless that promotion finishes | The same | 3 | 0.2 |
+| `LastPrimary` | The disk on which a primary has acknowledged alone is lost, or from before its term | The same | `promote --accept-data-loss`, and after a refusal the same | 20 | 6, and 19 with k = 0 only |
+| `RepeatedOverride` | A node is in the term of a forced promotion that has no frame | The same, unless that promotion finishes | As for `Majority` | 3 | 0.2 |
 
 The operator reads the reply to each declaration. It repeats one only to a node that has answered with an error or has restarted, and to none while the
 process that has committed it runs. The exception is a declared id that runs again from a snapshot: it can be enrolled and lost anew.
 An independent reader (a model) found that an earlier version repeated every 3 s, so a cluster that ignored an accepted declaration could pass.
 Another found that no wait was asserted for an id that had ever been declared. Now only a declaration that a running process has accepted or not answered
 suspends the assertion. A refused or forgotten one does not (`wait_is_asserted_after_a_refused_or_forgotten_declaration`).
-Repetitions are limited to 10 per 100 seeds. The limits apply to the seeds of `tests/seeds.rs`.
+Repetitions are limited to 10 per 100 seeds, and all forced promotions together to 5, or to 20 with rollbacks. The limits apply to the seeds of `tests/seeds.rs`.
 
 The earlier protocol needed a history of the voters here, and an exemption for a change that may have settled. Both are gone with it.
 
@@ -184,7 +184,7 @@ changes with the code.
 | `skip-packed-frame-check` | `DamageDetected`, `NoFalseError` |
 | `replay-uncommitted-frames` | `FollowerPrefix`, and `recovery_replays_no_frame_that_lacks_its_quorum` |
 
-Each patch of a failover rule names a directed test that fails with it. The second column is from about 300 seeds of `transitions` and `old-disks`,
+Each patch of a failover rule names a directed test that fails with it. The second column is from the quick seeds of `transitions` and `old-disks`, and of `failover` for two patches,
 in one build with a switch for each bug. The script requires no violation for a patch that is marked `Simulation: missed`.
 
 | Patch | Caught in those seeds by |
@@ -193,11 +193,12 @@ in one build with a switch for each bug. The script requires no violation for a 
 | `ignore-earlier-voters`, `elect-without-followers`, `serve-unannounced-follower` | `FollowerPrefix` |
 | `elect-without-last-primary` | `Progress` |
 | `confirm-without-quorum`, `answer-latest-from-earlier-round` | `Freshness` |
-| `commit-with-too-few-syncs`, `ignore-stored-primary-term`, `reuse-lsn-after-election`, `vote-for-shorter-log` | Nothing |
+| `commit-with-too-few-syncs` | `NoFalseError` |
+| `vote-for-shorter-log` | @V |
+| `ignore-stored-primary-term`, `reuse-lsn-after-election` | Nothing |
 | `force-promotion-without-jump` | A panic, but no check |
-| `force-promotion-without-fetch` | Not tried. Its directed test fails by `ForcedLoss` |
 
-A commit of a frame of an earlier term is caught only by a unit test of the tracker, and so has no patch.
+With `vote-for-shorter-log`, `forced_promotion_of_a_lagging_follower_keeps_the_commits_of_its_supporter` fails by `ForcedLoss`. A commit of a frame of an earlier term is caught only by a unit test of the tracker, and so has no patch.
 
 ## Fuzzing
 

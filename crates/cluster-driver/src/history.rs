@@ -65,6 +65,8 @@ struct EpochRecord {
     exposed_lsn: Lsn,
     /// As `exposed_lsn`, for the frames that a second machine holds.
     shipped_lsn: Lsn,
+    /// Whether its primary has ever acknowledged a commit alone.
+    has_unshipped_commits: bool,
     has_accepted_writes: bool,
 }
 
@@ -237,6 +239,7 @@ impl EpochTree {
                 is_forced,
                 exposed_lsn: 0,
                 shipped_lsn: 0,
+                has_unshipped_commits: false,
                 has_accepted_writes: false,
             });
             if is_forced {
@@ -254,12 +257,12 @@ impl EpochTree {
             let is_given_up = self
                 .list_ends(self.records[epoch_index].previous)
                 .any(|earlier| {
-                    let EpochRecord {
-                        is_forced,
-                        has_accepted_writes,
-                        ..
-                    } = self.records[earlier.epoch_index];
-                    (is_forced || has_accepted_writes)
+                    let later = &self.records[earlier.epoch_index];
+                    // The clone of an asynchronous primary can lead while its original still commits.
+                    let is_clone = later.has_accepted_writes
+                        && later.author_index != record.author_index
+                        && record.has_unshipped_commits;
+                    (later.is_forced || is_clone)
                         && self.is_later(earlier.epoch_index, end.epoch_index)
                 });
             lsn > record.epoch.first_lsn
@@ -360,6 +363,7 @@ impl EpochTree {
                 return;
             }
             record.exposed_lsn = record.exposed_lsn.max(lsn);
+            record.has_unshipped_commits |= !is_shipped && lsn > record.epoch.first_lsn;
             if is_shipped {
                 record.shipped_lsn = lsn;
             }

@@ -35,6 +35,25 @@ fn check_seeds(seeds: Range<u64>, create_settings: fn(u64) -> Settings, expected
             "{kind:?}: {counters}"
         );
     }
+    // Only a rollback to before the last term of an asynchronous primary makes these common.
+    let forced_kinds = [
+        WaitKind::Majority,
+        WaitKind::LastPrimary,
+        WaitKind::RepeatedOverride,
+    ];
+    let forced_count: u64 = (forced_kinds
+        .iter()
+        .map(|kind| counters.get_count(kind.get_event_name())))
+    .sum();
+    let max_forced_rate = if create_settings(0).has_old_disks {
+        20
+    } else {
+        5
+    };
+    assert!(
+        100 * forced_count <= max_forced_rate * seed_count,
+        "{counters}"
+    );
     // At most 1% of a mode's seeds repeat a declaration. More would hide needless refusals.
     let repetition_count = counters.get_count("declarations repeated");
     assert!(repetition_count <= seed_count / 10, "{counters}");

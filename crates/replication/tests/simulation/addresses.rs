@@ -182,7 +182,7 @@ fn voter_that_moves_behind_a_relay_is_logged_at_its_new_address() {
 }
 
 #[test]
-fn removed_follower_at_the_address_of_a_lost_voter_replaces_it() {
+fn removed_follower_at_the_address_of_a_lost_voter_replaces_it_once_it_is_added() {
     let mut cluster = create_cluster(2, 1);
     let command = AdminCommand::RemoveVoter("2".to_owned());
     cluster.run_admin_command(PRIMARY, command).unwrap();

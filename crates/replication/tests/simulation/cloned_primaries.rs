@@ -3,6 +3,7 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
+use waybill_cluster_driver::Invariant;
 use waybill_replication::{Role, State, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY};
@@ -93,18 +94,37 @@ fn clone_whose_calls_to_its_original_are_reset_accepts_no_write() {
     assert!(!cluster.is_writable(clone), "two primaries accept writes");
 }
 
-#[test]
-fn original_steps_down_once_its_voters_follow_its_clone() {
+/// Lets the voters follow a clone during a partition of its original, which then returns.
+fn replace_original_with_clone(has_further_commit: bool) -> (Cluster, usize) {
     let (mut cluster, clone) = create_cluster_with_clone();
     // Its address refuses connections, as behind a firewall.
     cluster.set_reachable(PRIMARY, false);
     cluster.start_node(clone).unwrap();
     cluster.wait_for_state(clone, State::Serving);
+    if has_further_commit {
+        // The original acknowledges it alone.
+        cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
+        cluster.commit_rows("original", 1, 10);
+    }
     cluster.run_for(SETTLING_TIME);
     cluster.set_reachable(PRIMARY, true);
     cluster.run_for(SETTLING_TIME);
+    (cluster, clone)
+}
+
+#[test]
+fn original_steps_down_once_its_voters_follow_its_clone() {
+    let (cluster, clone) = replace_original_with_clone(false);
     assert_eq!(cluster.get_status(PRIMARY).role, Role::Follower);
     assert!(cluster.is_writable(clone));
+}
+
+#[test]
+fn original_with_further_commits_halts_together_with_its_clone() {
+    let (cluster, clone) = replace_original_with_clone(true);
+    for index in [PRIMARY, clone] {
+        assert_eq!(cluster.get_status(index).state, State::Halted);
+    }
 }
 
 /// Starts a clone with the address of the primary during a pause of the latter. Returns its index.

@@ -433,13 +433,13 @@ fn primary_that_cannot_store_its_vote_restarts_with_its_command_line() {
     let machine = &mut cluster.machines[PRIMARY];
     machine
         .disk
-        .inject_fault(Fault::new(Operation::Rename, "/node"));
+        .inject_fault(Fault::new(Operation::Rename, "/node").with_failure_count(u64::MAX));
     // The handshake with the successor would store the term.
     machine.link.bytes_per_tick = Some(0);
     cluster.run_admin_command(1, PROMOTE).unwrap();
     cluster.run_for(Duration::from_millis(500));
     let status = cluster.get_status(PRIMARY);
-    assert_eq!(status.role, Role::Follower);
+    assert_eq!((status.role, status.term), (Role::Follower, 1));
 
     cluster.machines[PRIMARY].link.bytes_per_tick = None;
     cluster.restart_node(PRIMARY, None);

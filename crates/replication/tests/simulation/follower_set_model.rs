@@ -19,8 +19,8 @@ const MAX_NODE_COUNT: usize = 5;
 struct History {
     cluster: Cluster,
     random: StdRng,
-    /// Disks of the primary from after each step.
-    backups: Vec<FaultFileSystem>,
+    /// The last term that the primary has led and its disk, from after each step.
+    backups: Vec<(u64, FaultFileSystem)>,
     /// Row `index` is the only row of commit `index`.
     commit_count: usize,
     has_removals: bool,
@@ -62,8 +62,7 @@ impl History {
         }
         let duration_ms = [10, 40, 150, 400, 1500].choose(&mut self.random).unwrap();
         self.cluster.run_for(Duration::from_millis(*duration_ms));
-        self.backups
-            .push(self.cluster.machines[PRIMARY].disk.clone_disk());
+        self.backups.push(create_backup(&self.cluster));
     }
 
     fn submit_command(&self, command: AdminCommand) {
@@ -91,11 +90,16 @@ impl History {
     }
 }
 
+fn create_backup(cluster: &Cluster) -> (u64, FaultFileSystem) {
+    let disk = cluster.machines[PRIMARY].disk.clone_disk();
+    (cluster.describe_member(PRIMARY).led_term, disk)
+}
+
 /// Checks that no primary lacks a commit that a follower has shown, in whichever order they return.
 fn check_rollback(seed: u64) {
     let cluster = create_cluster(1, 0);
     let mut history = History {
-        backups: vec![cluster.machines[PRIMARY].disk.clone_disk()],
+        backups: vec![create_backup(&cluster)],
         cluster,
         random: StdRng::seed_from_u64(seed),
         commit_count: 0,
@@ -118,12 +122,9 @@ fn check_rollback(seed: u64) {
     indexes
         .iter()
         .for_each(|&index| history.cluster.crash_node(index));
-    let backup = history
-        .backups
-        .choose(&mut history.random)
-        .unwrap()
-        .clone_disk();
-    history.cluster.restart_node(PRIMARY, Some(backup));
+    let (backup_term, backup) = history.backups.choose(&mut history.random).unwrap();
+    let is_before_last_term = *backup_term < history.cluster.describe_member(PRIMARY).led_term;
+    (history.cluster).restart_node(PRIMARY, Some(backup.clone_disk()));
     for index in indexes {
         history.cluster.run_for(Duration::from_secs(2));
         if history.cluster.get_node(PRIMARY).get_writable().is_ok() {
@@ -134,7 +135,7 @@ fn check_rollback(seed: u64) {
     // A disk from before the last restart cannot show that it holds the last commits.
     history.cluster.run_for(Duration::from_secs(5));
     let wait = history.cluster.get_status(PRIMARY).wait;
-    if wait.is_some_and(|wait| wait.reason == WaitReason::LastPrimary) {
+    if is_before_last_term && wait.is_some_and(|wait| wait.reason == WaitReason::LastPrimary) {
         history.submit_command(FORCE_PROMOTE);
     }
     let primary = history.cluster.wait_for_primary();

@@ -167,7 +167,11 @@ fn first_voter_of_a_synchronous_primary_waits_until_a_follower_has_recorded_it()
     cluster.crash_node(voter);
     cluster.restart_node(PRIMARY, Some(backup));
     cluster.start_follower(PRIMARY);
-    cluster.observe_wait(PRIMARY);
+    let wait = cluster.observe_wait(PRIMARY);
+    assert!(
+        wait.nodes.iter().any(|peer| peer.address == "2"),
+        "{wait:?}"
+    );
 }
 
 #[test]
@@ -585,6 +589,21 @@ fn declared_loss_elects_no_old_disk_after_a_node_with_later_commits_has_stopped(
     assert_eq!(cluster.get_database(PRIMARY).get_view().get_lsn(), lsn);
 }
 
+#[test]
+fn declared_loss_elects_no_restarted_old_disk_that_has_heard_of_later_commits() {
+    let (mut cluster, [successor, _], lsn) = roll_back_to_before_later_voters();
+    cluster.crash_node(successor);
+    cluster.restart_node(PRIMARY, None);
+    cluster.run_for(ABSENCE_TIME);
+    cluster.declare_lost(PRIMARY, FOLLOWER);
+    cluster.observe_wait(PRIMARY);
+
+    cluster.start_node(successor).unwrap();
+    cluster.start_node(successor + 1).unwrap();
+    let primary = cluster.wait_for_primary();
+    assert_eq!(cluster.get_database(primary).get_view().get_lsn(), lsn);
+}
+
 /// No node can detect this: see `docs/promises.md`.
 #[test]
 fn declared_loss_while_all_later_voters_are_down_elects_an_old_disk_that_reuses_no_lsn() {
@@ -601,6 +620,8 @@ fn declared_loss_while_all_later_voters_are_down_elects_an_old_disk_that_reuses_
         later_lsn > JUMP_LENGTH && later_lsn.abs_diff(lsn) > 1_000_000,
         "{later_lsn} {lsn}"
     );
+    cluster.start_node(successor).unwrap();
+    cluster.wait_for_state(successor, State::Halted);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use waybill_cluster_driver::Invariant;
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::{AdminCommand, State, WaitReason};
+use waybill_replication::{AdminCommand, State, Unavailable, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY, create_primary_disk};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster, has_same_data};
@@ -216,6 +216,7 @@ fn clone_that_has_found_its_original_follows_it_under_a_new_node_id() {
         cluster.start_node(clone).unwrap();
         cluster.wait_until(|cluster| {
             assert!(!cluster.is_writable(clone));
+            assert_eq!(cluster.describe_member(clone).vote, None);
             cluster.get_status(clone).node_id != original_id
         });
         cluster.wait_until(|cluster| has_same_data(cluster, clone, primary));
@@ -294,7 +295,8 @@ fn lost_voter_does_not_prevent_a_lossless_promotion_after_a_restart_of_the_prima
     cluster.declare_lost(PRIMARY, 2);
     assert_eq!(cluster.wait_for_primary(), PRIMARY);
     let digest = get_digest(&cluster.get_database(PRIMARY));
-    cluster.run_admin_command(FOLLOWER, PROMOTE).unwrap();
+    let change = cluster.run_admin_command(FOLLOWER, PROMOTE).unwrap();
+    assert!(!change.may_lose_commits);
     assert_eq!(get_digest(&cluster.get_database(FOLLOWER)), digest);
 }
 
@@ -324,6 +326,10 @@ fn late_follower_detects_fork_whether_or_not_log_is_retained() {
             .check_lsn_is_in_history(lost_lsn))
         .unwrap_err();
         assert_eq!(get_digest(&cluster.get_database(FOLLOWER)), digest);
+        let primary = cluster.get_node(PRIMARY);
+        for access in [primary.get_readable(), primary.get_writable()] {
+            assert!(matches!(access, Err(Unavailable::Refused(_))));
+        }
     }
 }
 

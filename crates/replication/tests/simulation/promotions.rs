@@ -131,10 +131,17 @@ fn promotion_by_three_of_five_voters_leaves_the_primary_unable_to_commit() {
             .may_lose_commits
     );
     // Node 1 is the one follower that k asks for, but the two are no majority.
+    (2..5).for_each(|index| cluster.set_reachable(index, false));
     cluster.machines[1].link.is_silent = false;
     cluster.machines[PRIMARY].is_listening = true;
     let lsn = cluster.get_database(PRIMARY).get_view().get_lsn();
     assert_eq!(commit_row(&mut cluster, PRIMARY, "a"), lsn);
+    let get_end = |index| cluster.get_database(index).get_appended_position().lsn;
+    assert!(
+        get_end(PRIMARY) > lsn && get_end(1) == get_end(PRIMARY),
+        "{}",
+        cluster.describe_nodes()
+    );
 }
 
 #[test]
@@ -536,7 +543,13 @@ fn neither_half_of_the_synchronous_voters_commits_with_a_new_follower() {
     assert_eq!(commit_row(&mut cluster, PRIMARY, "a"), lsn);
     (0..5).for_each(|index| cluster.set_reachable(index, (2..4).contains(&index)));
     cluster.run_admin_command(2, PROMOTE).unwrap_err();
+    // The promotion succeeds, but its half has fewer than k followers.
+    cluster.run_admin_command(2, FORCE_PROMOTE).unwrap_err();
+    for index in 0..5 {
+        assert!(cluster.get_database(index).get_view().get_lsn() <= lsn);
+    }
     (0..5).for_each(|index| cluster.set_reachable(index, true));
+    cluster.run_for(Duration::from_secs(5));
     let primary = cluster.wait_for_primary();
     assert!(commit_row(&mut cluster, primary, "b") > lsn);
 }

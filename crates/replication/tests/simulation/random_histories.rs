@@ -40,8 +40,11 @@ struct Run {
     target: usize,
     /// The earlier states of its present disk, oldest first.
     snapshots: Vec<FaultFileSystem>,
-    has_clone: bool,
+    clone_index: Option<usize>,
+    has_disk_fault: bool,
     was_asynchronous: bool,
+    /// Whether the target or its clone has been the primary.
+    has_target_led: bool,
     /// Whether an override has vouched for nodes that may in fact run beside another primary.
     has_split_override: bool,
     commit_count: usize,
@@ -70,14 +73,25 @@ impl Run {
             random,
             disk_faults,
             target,
-            has_clone: false,
+            clone_index: None,
+            has_disk_fault: false,
+            has_target_led: false,
             was_asynchronous: false,
             has_split_override: false,
             commit_count: 0,
         }
     }
 
+    /// Records whether the target or its clone has led a term so far.
+    fn observe_target(&mut self) {
+        for index in [self.target].into_iter().chain(self.clone_index) {
+            self.has_target_led |= self.cluster.machines[index].process.is_some()
+                && self.cluster.describe_member(index).led_term > 0;
+        }
+    }
+
     fn run_step(&mut self) {
+        self.observe_target();
         let cluster = &mut self.cluster;
         let node_count = cluster.machines.len();
         let [index, other] = [(); 2].map(|()| self.random.random_range(0..node_count));
@@ -147,15 +161,16 @@ impl Run {
         self.snapshots
             .truncate(random.random_range(1..=self.snapshots.len()));
         let snapshot = self.snapshots.last().unwrap().clone_disk();
+        self.has_disk_fault = true;
         match self.disk_faults {
             DiskFaults::Rollbacks => cluster.restart_node(self.target, Some(snapshot)),
-            DiskFaults::Clone if self.has_clone => {}
+            DiskFaults::Clone if self.clone_index.is_some() => {}
             DiskFaults::Clone => {
                 let clone = cluster.add_machine(snapshot, None);
                 cluster.machines[clone].options.follow =
                     cluster.machines[self.target].options.follow.clone();
                 cluster.start_node(clone).unwrap();
-                self.has_clone = true;
+                self.clone_index = Some(clone);
             }
             DiskFaults::Overrides => {
                 let choice = random.random_range(0..6);
@@ -237,7 +252,8 @@ impl Run {
     fn recover_cluster(&mut self) {
         let indexes = 0..self.cluster.machines.len();
         indexes.clone().for_each(|index| self.repair_machine(index));
-        let allows_overrides = self.disk_faults == DiskFaults::Overrides || self.was_asynchronous;
+        let allows_overrides = self.disk_faults == DiskFaults::Overrides
+            || (self.was_asynchronous && self.has_disk_fault);
         for _ in 0..12 {
             self.cluster.run_for(Duration::from_secs(2));
             if self.has_converged() {
@@ -310,7 +326,10 @@ fn check_seed(seed: u64, disk_faults: DiskFaults) {
     if run.has_split_override {
         (run.cluster).permit_violations(&[Invariant::FreshRead, Invariant::LatestRead]);
     }
-    if run.was_asynchronous && disk_faults != DiskFaults::Overrides {
+    run.observe_target();
+    let has_old_primary_disk =
+        run.has_disk_fault && run.has_target_led && disk_faults != DiskFaults::Overrides;
+    if run.was_asynchronous && has_old_primary_disk {
         run.cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
     }
 }

@@ -139,3 +139,16 @@ fn synchronous_primary_recovers_from_the_loss_of_its_other_voter() {
     commit_on_writable_nodes(&cluster);
     cluster.wait_until(|cluster| cluster.get_database(spare).get_applied_lsn() > lsn);
 }
+
+#[test]
+fn declared_voter_that_returns_and_votes_causes_no_further_elections() {
+    let mut cluster = create_cluster(2, 1);
+    (1..3).for_each(|index| cluster.crash_node(index));
+    cluster.restart_node(PRIMARY, None);
+    cluster.run_for(Duration::from_secs(2));
+    cluster.declare_lost(PRIMARY, 1);
+    cluster.start_node(1).unwrap();
+    cluster.run_for(Duration::from_secs(2));
+    cluster.declare_lost(PRIMARY, 2);
+    wait_for_same_data(&mut cluster, &[PRIMARY, 1]);
+}

@@ -240,6 +240,11 @@ fn trusted_copy_of_a_follower_loses_no_commit_of_the_other_disks() {
         let primary = cluster.wait_for_primary();
         (cluster.get_database(primary).check_lsn_is_in_history(lsn)).unwrap();
         assert!(cluster.get_database(primary).get_applied_lsn() > lsn);
+        assert_eq!(
+            count_jumps_of(&cluster, primary),
+            usize::from(!is_switchover),
+            "is_switchover={is_switchover}"
+        );
     }
 }
 

@@ -163,12 +163,12 @@ fn find_reported_ids<'a>(
 }
 
 impl Cluster {
-    /// Promotes the most advanced node with all overrides. No fault destroys the only copy of a
+    /// Promotes the most advanced node with `--accept-data-loss`. No fault destroys the only copy of a
     /// commit, so the history must still only grow.
-    fn force_promotion(&mut self) {
+    fn force_promotion(&mut self, ignores_majority: bool) {
         let options = PromoteOptions {
             accepts_data_loss: true,
-            ignores_majority: true,
+            ignores_majority,
         };
         let get_log_rank = |&index: &NodeIndex| self.machines[index].describe_member()?.log;
         let index = (0..self.machines.len()).max_by_key(get_log_rank);
@@ -218,7 +218,9 @@ impl Wait {
                 declarations.submit_commands(node_id, machines, &mut cluster.world);
             }
         } else {
-            cluster.force_promotion();
+            // The runbook adds `--without-majority` for a lost primary only after a refusal.
+            let is_repeated = cluster.get_report().counters.get_count(name) > 0;
+            cluster.force_promotion(kind != WaitKind::LastPrimary || is_repeated);
         }
         cluster.world.has_override = true;
         (cluster.world).record_event(name, format_args!("{lost_ids:?}"));

@@ -176,7 +176,7 @@ fn wait_is_asserted_after_a_refused_or_forgotten_declaration() -> Result {
 }
 
 #[test]
-fn promotion_is_forced_after_the_primary_has_voted_for_a_lost_candidate() -> Result {
+fn no_promotion_is_forced_after_the_primary_has_voted_for_a_lost_candidate() -> Result {
     let mut cluster = create_cluster()?;
     cluster.request_promotion(LOST);
     let has_voted = |cluster: &Cluster| {
