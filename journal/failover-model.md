@@ -16,8 +16,8 @@ it keeps up to five voters, and the log names each follower without a vote. `cra
 
 ## Results
 
-The 26 safe scenarios have 224 million states, 102 million of them in `replacement`, and none violates an invariant. Each of 20 removed rules has a counterexample
-of at most 8 steps, as have three faults that no node can detect. The tests search those and the ten scenarios below a million states, in 9 s on two threads.
+Before the last rule below was added, the 26 safe scenarios had 224 million states, 102 million of them in `replacement`, and none violated an invariant. Each of 21 removed rules has a
+counterexample, as have four limits. The tests search those and the ten smallest scenarios, in 17 s on two busy threads.
 
 The additions found two holes in the rules for named followers, before their code was written:
 
@@ -27,6 +27,11 @@ The additions found two holes in the rules for named followers, before their cod
    and an old disk of the primary, which knows nothing of the rise, is elected without it. The rule now holds while either list is asynchronous (`NamedMembersDuringRise`).
 
 They also showed a limit. A sole voter commits its epoch frame alone, so a rollback across its restart loses the commits that it has not shipped. With a second voter, that rollback is detected.
+
+**Open: a clone during the rise of k from 0** (`limit-clone-during-growth`). The implementation lets a primary with k = 0 commit once a quorum has stored its term, before any follower has its epoch frame (`StoredPrimaryTerm`).
+With that rule the model finds this in six steps. The primary logs the rise, and no follower gets it. Its clone from before that wins the next term, and acknowledges a commit alone. The original's membership is
+synchronous, so its next election ignores the stored term, and that commit is lost. `check_last_primary` has the same condition; the history was not run on the code.
+Applying the check during a rise would close it, but then a primary that dies in that moment needs an operator. The safe scenario `growth` now has a restart instead of a copy.
 
 **A wrong guess.** The first version promised every frame that a follower holds. That failed in six scenarios, and all traces had a primary ship a frame that it had
 inherited, while a candidate of a term in between could still win. That candidate can never commit, so the promise was too strong: it now covers the frames of the shipping primary's own term.

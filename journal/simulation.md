@@ -194,7 +194,7 @@ in one build with a switch for each bug. The script requires no violation for a 
 | `elect-without-last-primary` | `Progress` |
 | `confirm-without-quorum`, `answer-latest-from-earlier-round` | `Freshness` |
 | `commit-with-too-few-syncs` | `NoFalseError` |
-| `vote-for-shorter-log` | @V |
+| `vote-for-shorter-log` | `NoFalseError` |
 | `ignore-stored-primary-term`, `reuse-lsn-after-election` | Nothing |
 | `force-promotion-without-jump` | A panic, but no check |
 

@@ -4,7 +4,7 @@ use waybill_failover_model::{SAFE_SCENARIOS, UNSAFE_SCENARIOS, explore_states};
 
 const THREAD_COUNT: usize = 2;
 
-/// Each has fewer than a million states.
+/// Each has fewer than two million states.
 const SMALL_SCENARIO_NAMES: [&str; 10] = [
     "asynchronous-pair",
     "forced-asynchronous-pair",

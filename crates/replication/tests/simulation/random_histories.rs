@@ -303,6 +303,10 @@ impl Run {
                 WaitReason::Followers => {
                     AdminCommand::RemoveLostNode(wait.nodes[0].node_id.to_string())
                 }
+                // Only the node that has heard of the further commits can give them up.
+                WaitReason::ForkedHistory if status.state != State::Halted => {
+                    return self.submit_command(index, FORCE_PROMOTE);
+                }
                 WaitReason::Voters
                 | WaitReason::LastPrimary
                 | WaitReason::ForcedPromotion
