@@ -27,4 +27,7 @@ and `faults::stopped_merge_resumes_only_after_a_scrub_pass_without_errors`.
 `faults::corruption_report_is_cleared_after_a_burst_of_read_errors` was the expected failure, and now passes.
 
 **The log.** Each segment has its own report too. It ends after a whole pass of the scrub in which nobody has reported that segment again; that of a truncated segment stays until a restart.
-The test is `log_damage::report_ends_once_the_scrub_has_verified_its_segment`. A follower whose upstream has reported such damage in its log still needs a restart.
+The test is `log_damage::report_ends_once_the_scrub_has_verified_its_segment`.
+
+**The follower** used to stop connecting until its restart, so that no re-seed hid the damage. It now asks again every 30 s, and refuses a seed until it has passed the damaged frame.
+The test is `streaming::follower_resumes_once_its_upstream_reads_the_damaged_frame_again`.

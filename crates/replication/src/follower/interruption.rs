@@ -9,7 +9,7 @@
 //! | a duplicate node id | takes a new one, and reconnects |
 //! | a foreign, forked or ahead verdict | halts, and keeps offering its position |
 //! | a damaged table file of the upstream | halts, keeps the copied files, and backs off until that is repaired |
-//! | other stored damage of the upstream | halts until it is restarted, so no re-seed hides the damage |
+//! | other stored damage of the upstream | halts, and asks again later. Until it has passed the damage it accepts no seed, which would hide that |
 
 use std::time::Duration;
 
@@ -72,9 +72,11 @@ impl Follower {
                     self.retry_seed_later(now);
                     (message, Some(Unavailable::Corrupt))
                 }
-                CloseReason::StoredDamage(_) => {
-                    self.has_seen_stored_damage = true;
-                    (describe(&reason), Some(Unavailable::Corrupt))
+                CloseReason::StoredDamage(ref damage) => {
+                    let message = describe(&reason);
+                    self.stored_damage = Some((damage.clone(), self.get_appended_lsn()));
+                    (self.selector).set_next_attempt_time(now + super::STORED_DAMAGE_RETRY_DELAY);
+                    (message, Some(Unavailable::Corrupt))
                 }
                 CloseReason::Foreign { .. }
                 | CloseReason::Forked { .. }
@@ -113,7 +115,7 @@ impl Follower {
                 return;
             }
         };
-        if self.has_seen_stored_damage && self.seed.as_ref().is_some_and(Seed::is_copying) {
+        if self.stored_damage.is_some() && self.seed.as_ref().is_some_and(Seed::is_copying) {
             self.fail_seed();
         }
         if matches!(self.link, Link::Connecting(_)) && is_connect_failure {
@@ -141,6 +143,10 @@ impl Follower {
         let delay = self.seed_retry_delay;
         self.seed_retry_delay = (2 * delay).min(MAX_SEED_RETRY_DELAY);
         delay
+    }
+
+    pub(super) fn get_appended_lsn(&self) -> waybill_wal::Lsn {
+        (self.node.get_database()).map_or(0, |database| database.get_appended_position().lsn)
     }
 
     pub(super) fn record_error(&self, message: String, halt: Option<CreateHalt>) {

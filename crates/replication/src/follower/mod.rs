@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use waybill_engine::Epoch;
-use waybill_wal::LogPosition;
+use waybill_wal::{LogPosition, Lsn};
 
 use crate::failover::Rejoin;
 use crate::protocol::{Channel, CloseReason, Message, Purpose};
@@ -24,6 +24,8 @@ const DISK_ERROR_RETRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_SEED_RETRY_DELAY: Duration = Duration::from_secs(40);
 /// A seed keeps its source through an outage this long, as another source may share no file.
 const SEED_SOURCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A burst of read errors looks like damage, so a follower asks for the same frames again.
+const STORED_DAMAGE_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// The interval of polls while the database finishes appends, before a connection attempt.
 const SETTLE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -49,7 +51,8 @@ pub(crate) struct Follower {
     adopted_epoch_id: Option<u64>,
     /// The last frame that was saved for `adopted_epoch_id`. A seed must replace no later one.
     saved_position: Option<LogPosition>,
-    has_seen_stored_damage: bool,
+    /// The damage that an upstream has reported, and the last frame that this node had then.
+    stored_damage: Option<(String, Lsn)>,
     failure: Option<NodeError>,
 }
 
@@ -75,7 +78,7 @@ impl Follower {
             diverged_from: None,
             adopted_epoch_id: None,
             saved_position: None,
-            has_seen_stored_damage: false,
+            stored_damage: None,
             failure: None,
         }
     }
@@ -245,8 +248,7 @@ impl Follower {
         let (mut can_receive, mut wakes_after_lsn) = (false, None);
         match std::mem::replace(&mut self.link, Link::Disconnected) {
             Link::Closing(channel) => return Ok(SupervisorStep::Disconnect(*channel)),
-            Link::Disconnected
-                if self.has_seen_stored_damage || self.selector.get_target().is_none() => {}
+            Link::Disconnected if self.selector.get_target().is_none() => {}
             Link::Disconnected
                 if self.diverged_from.is_some() || !self.are_received_frames_durable() =>
             {
@@ -309,13 +311,16 @@ impl Follower {
         }
         let hello = create_hello(&self.node, now, purpose, self.adopted_epoch_id);
         let is_preferred = self.selector.is_on_preferred_upstream();
-        let receiver = Receiver::new(
+        let appended_lsn = self.get_appended_lsn();
+        self.stored_damage.take_if(|(_, lsn)| *lsn < appended_lsn);
+        let mut receiver = Receiver::new(
             self.node.clone(),
             address.clone(),
             is_preferred,
             &hello,
             now,
         );
+        receiver.stored_damage = self.stored_damage.clone().map(|(reason, _)| reason);
         self.link = Link::Connected(Box::new(receiver));
     }
 

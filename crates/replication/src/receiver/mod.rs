@@ -55,6 +55,8 @@ pub(crate) struct Receiver {
     is_preferred_upstream: bool,
     /// The node that has accepted the follower, and its role.
     pub upstream: Option<(NodeId, Role)>,
+    /// Damage in an upstream's log that this node has not passed, and that a seed would hide.
+    pub stored_damage: Option<String>,
     is_fetch: bool,
     stage: Stage,
     /// The last time at which a message had arrived or the follower was not reading.
@@ -112,6 +114,7 @@ impl Receiver {
             node,
             is_preferred_upstream,
             upstream: None,
+            stored_damage: None,
             last_heartbeat: None,
             reported: (0, None),
             reported_descendants: Default::default(),
@@ -318,6 +321,9 @@ impl Receiver {
         seed: &mut Option<Seed>,
     ) -> Result<(), Interruption> {
         let node = &self.node;
+        if let Some(reason) = self.stored_damage.clone().filter(|_| requires_seed) {
+            return Err(Interruption::Closed(CloseReason::StoredDamage(reason)));
+        }
         if !requires_seed && node.get_database().is_none() {
             return Err(Interruption::Connection(
                 "an empty follower was not offered a seed".to_owned(),

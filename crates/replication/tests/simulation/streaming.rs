@@ -175,7 +175,21 @@ fn silent_link_shows_as_lag_and_stall_and_then_recovers() {
 }
 
 #[test]
-fn stored_damage_stops_stream_on_both_sides_and_no_reseed_hides_it() {
+fn follower_resumes_once_its_upstream_reads_the_damaged_frame_again() {
+    let (mut cluster, follower, _, (path, bit_index)) = halt_at_stored_damage(Some(1 << 30));
+    cluster.run_for(Duration::from_secs(40));
+    assert_eq!(cluster.get_status(follower).state, State::Halted);
+
+    cluster.machines[PRIMARY].disk.flip_bit(&path, bit_index);
+
+    cluster.wait_for_convergence(follower);
+    assert_eq!(cluster.get_status(follower).reseed_count, 0);
+}
+
+/// Returns the halted follower, the digest before the damage, and the flipped bit.
+fn halt_at_stored_damage(
+    log_retention_bytes: Option<u64>,
+) -> (Cluster, usize, (u64, u128), (std::path::PathBuf, u64)) {
     let mut cluster = Cluster::new();
     let follower = cluster.add_follower(PRIMARY);
     cluster.machines[PRIMARY]
@@ -183,6 +197,9 @@ fn stored_damage_stops_stream_on_both_sides_and_no_reseed_hides_it() {
         .database
         .log
         .tail_cache_bytes = 0;
+    if let Some(bytes) = log_retention_bytes {
+        (cluster.machines[PRIMARY].options.database).log_retention_bytes = bytes;
+    }
     cluster.restart_node(PRIMARY, None);
     cluster.wait_for_state(PRIMARY, State::Serving);
     cluster.wait_for_convergence(follower);
@@ -202,9 +219,16 @@ fn stored_damage_stops_stream_on_both_sides_and_no_reseed_hides_it() {
     disk.flip_bit(&path, offset as u64 * 8);
 
     cluster.wait_for_state(follower, State::Halted);
+    (cluster, follower, intact_digest, (path, offset as u64 * 8))
+}
+
+#[test]
+fn stored_damage_stops_stream_on_both_sides_and_no_reseed_hides_it() {
+    let (mut cluster, follower, intact_digest, (path, _)) = halt_at_stored_damage(None);
     cluster.commit_rows("later", 20, 10);
     cluster.take_checkpoint(PRIMARY);
-    cluster.run_for(Duration::from_secs(10));
+    // Longer than the delay of two further attempts.
+    cluster.run_for(Duration::from_secs(70));
 
     for index in [PRIMARY, follower] {
         assert!(
