@@ -256,15 +256,15 @@ impl Roster<'_> {
         while set.voters.len() > DEFAULT_VOTER_COUNT && self.remove_weakest_voter(set) {}
     }
 
-    /// Exchanges a voter that shares its zone for a spare from a zone without a voter.
+    /// Exchanges a voter for a spare from a zone that has at least two voters fewer.
     fn spread_zones(&self, membership: &mut Membership) {
         let spare = self.find_spare(membership);
         let set = &mut membership.current;
-        let shares_zone = |voter: &Voter| count_zone_peers(set, voter) > 0;
-        if let Some(spare) = spare.filter(|spare| !shares_zone(spare))
+        let peer_counts = set.voters.iter().map(|voter| count_zone_peers(set, voter));
+        let max_peer_count = peer_counts.max().unwrap_or(0);
+        if let Some(spare) = spare.filter(|spare| count_zone_peers(set, spare) < max_peer_count)
             && self.candidate_id.is_none()
             && self.count_live_voters(set) == set.voters.len()
-            && set.voters.iter().any(shares_zone)
             && self.remove_weakest_voter(set)
         {
             set.voters.push(spare);

@@ -344,7 +344,7 @@ impl<'a> Support<'a> {
         );
         if needs_last_primary(self.get_membership()) {
             message += &format!("; {TRUST_ADVICE}");
-        } else if self.own.is_copy {
+        } else if self.own.is_copy && !self.own.is_trusted {
             message += "; if the voters' directories are current copies, first restart a majority of \
                         them with --trust-copied-directory, which loses nothing";
         }

@@ -152,3 +152,30 @@ fn declared_voter_that_returns_and_votes_causes_no_further_elections() {
     cluster.declare_lost(PRIMARY, 2);
     wait_for_same_data(&mut cluster, &[PRIMARY, 1]);
 }
+
+#[test]
+fn five_voters_spread_until_no_zone_has_a_majority() {
+    let mut cluster = create_cluster(4, 2);
+    let spares = [(); 2].map(|()| cluster.add_follower(PRIMARY));
+    for (index, zone) in ["a", "a", "a", "b", "c", "b", "c"].into_iter().enumerate() {
+        cluster.machines[index].options.zone = Some(zone.to_owned());
+    }
+    // The spares get their zones last, so that zone a has three voters first.
+    spares.iter().for_each(|&index| cluster.crash_node(index));
+    for index in 0..cluster.machines.len() {
+        cluster.restart_node(index, None);
+        cluster.run_for(Duration::from_secs(3));
+    }
+    let primary = cluster.wait_for_primary();
+    let voters = cluster
+        .get_status(primary)
+        .membership
+        .unwrap()
+        .current
+        .voters;
+    let is_in_first_zone = |voter: &&waybill_engine::Voter| voter.zone.as_deref() == Some("a");
+    assert_eq!(
+        (voters.len(), voters.iter().filter(is_in_first_zone).count()),
+        (5, 2)
+    );
+}

@@ -162,7 +162,7 @@ fn spare_replaces_a_connected_voter_that_cannot_sync() {
     assert!(has_vote(&cluster, 1) && !has_vote(&cluster, spare));
 
     cluster.machines[1].is_log_stalled = true;
-    cluster.commit_rows("a", 1, 10);
+    cluster.log_command(&format!("COMMIT - {}", format_put("a", 10)));
     cluster.wait_until(|cluster| !has_vote(cluster, 1));
     cluster.run_for(Duration::from_secs(1));
     cluster.crash_node(PRIMARY);

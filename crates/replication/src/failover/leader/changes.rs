@@ -67,19 +67,18 @@ impl Leader {
         self.live = self.tracker.list_live_followers(now, timeout);
         self.candidate.take_if(|(_, deadline)| now >= *deadline);
         let applied_lsn = self.database.get_applied_lsn();
-        self.lagging_followers = (self.live.iter())
-            .filter(|follower| follower.report.durable_lsn < applied_lsn)
-            .map(|follower| {
-                let (node_id, lsn) = (follower.voter.peer.node_id, follower.report.durable_lsn);
-                let earlier = self
-                    .lagging_followers
-                    .get(&node_id)
-                    .filter(|earlier| earlier.0 == lsn);
-                (node_id, earlier.copied().unwrap_or((lsn, now)))
-            })
-            .collect();
+        for follower in &self.live {
+            let (node_id, lsn) = (follower.voter.peer.node_id, follower.report.durable_lsn);
+            let progress = self.follower_progress.entry(node_id).or_insert((lsn, now));
+            if progress.0 != lsn || lsn >= applied_lsn {
+                *progress = (lsn, now);
+            }
+        }
         let (logged, descendants) = (self.get_membership(), self.node.list_descendants());
         let membership = &logged.membership;
+        // A voter with a full disk reconnects repeatedly.
+        let live_ids = Vec::from_iter(self.live.iter().map(|follower| follower.voter.peer.node_id));
+        (self.follower_progress).retain(|id, _| live_ids.contains(id) || membership.has_vote(*id));
         let list_absent = |peers: &mut dyn Iterator<Item = &Peer>,
                            since: &dyn Fn(NodeId) -> Option<Duration>| {
             (peers.map(|peer| peer.node_id))
@@ -110,7 +109,7 @@ impl Leader {
             false => timings.election_timeout,
         };
         let expired = (self.absent_voters.iter()).filter(|&(_, &since)| now >= since + timeout);
-        let stalled = (self.lagging_followers.iter())
+        let stalled = (self.follower_progress.iter())
             .filter(|&(_, &(_, since))| now >= since + timings.get_replacement_timeout());
         Roster {
             stalled_ids: stalled.map(|(&node_id, _)| node_id).collect(),

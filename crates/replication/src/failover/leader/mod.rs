@@ -43,8 +43,8 @@ pub(crate) struct Leader {
     absent_voters: BTreeMap<NodeId, Duration>,
     /// Since when each member has had no direct or cascaded connection.
     absent_members: BTreeMap<NodeId, Duration>,
-    /// The durable LSN of each follower that lacks committed frames, and since when it has had that.
-    lagging_followers: BTreeMap<NodeId, (Lsn, Duration)>,
+    /// The durable LSN of each follower, and when it last advanced or held all committed frames.
+    follower_progress: BTreeMap<NodeId, (Lsn, Duration)>,
     /// The follower that an operator is promoting, and until when it keeps its vote for that.
     candidate: Option<(NodeId, Duration)>,
     /// The value of `--sync-followers` that this start has yet to log.
@@ -101,7 +101,7 @@ impl Leader {
             live: Vec::new(),
             absent_voters: BTreeMap::new(),
             absent_members: BTreeMap::new(),
-            lagging_followers: BTreeMap::new(),
+            follower_progress: BTreeMap::new(),
             candidate: None,
             queued_command: None,
             pending_reply,
