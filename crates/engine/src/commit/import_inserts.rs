@@ -13,7 +13,7 @@ use hashbrown::HashTable;
 use waybill_protocol::{Error, ErrorCode, Quoted, RowAction};
 use waybill_store::{IoMode, ReadError, TableId};
 use waybill_wal::Lsn;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use self::unique::Duplicate;
 use super::Span;
@@ -153,8 +153,9 @@ fn get_shard_index(hash: u64) -> usize {
     (hash >> 32) as usize % SHARD_COUNT
 }
 
+/// `table` is hashed first, because XXH3 gives similar short keys equal hashes under similar seeds.
 fn hash_key(table: TableId, key: &[u8]) -> u64 {
-    xxh3_64_with_seed(key, table.into())
+    xxh3_64_with_seed(key, xxh3_64(&table.to_le_bytes()))
 }
 
 impl Guard {

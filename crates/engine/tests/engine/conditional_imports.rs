@@ -59,6 +59,23 @@ fn imports_of_other_keys_and_aborted_imports_cause_no_conflict() {
 }
 
 #[test]
+fn short_keys_of_different_tables_cause_no_conflict() {
+    let primary = Primary::create();
+    primary.commit("TABLE.CREATE u n INT");
+    for length in 1..=17 {
+        let list_operations = |verb_and_table: &str| {
+            let keys = (0..1000).map(|number| format!("{number:0length$}"));
+            let keys = keys.filter(|key| key.len() == length);
+            Vec::from_iter(keys.map(|key| format!("{verb_and_table} {key} 0"))).join(" ")
+        };
+        let part = format!("INSERT u other{length} 0 {}", list_operations("INSERT t"));
+        let import_id = primary.stage_import(&part);
+        primary.commit(&format!("COMMIT - {}", list_operations("PUT u")));
+        primary.commit(&format!("COMMIT - IMPORT {import_id} 1"));
+    }
+}
+
+#[test]
 fn insert_conflicts_with_an_import_whose_keys_are_unknown() {
     let primary = Primary::create();
     let [inserting_id, other_id] =
