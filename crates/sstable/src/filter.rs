@@ -141,12 +141,12 @@ impl FilterBuilder {
         let Some(prefix) = self.key_prefix.get_complete_prefix(key) else {
             return self.add_hash(key);
         };
-        let is_new_prefix = common_length.is_none_or(|length| length < prefix.len());
-        if is_new_prefix {
+        if common_length.is_none_or(|length| length < prefix.len()) {
             self.add_hash(prefix);
+            self.omission.begin_prefix();
         }
         let suffix = &key[prefix.len()..];
-        if !suffix.is_empty() && !self.omission.omit_key(suffix, version, is_new_prefix) {
+        if !suffix.is_empty() && !self.omission.omit_key(suffix, version) {
             self.add_hash(key);
         }
     }

@@ -52,7 +52,7 @@ impl OmittedKeys {
 #[derive(Debug)]
 struct SampledKey {
     suffix: Vec<u8>,
-    /// That of the first key with the same prefix.
+    /// The first non-empty suffix of the same prefix.
     first_suffix: Vec<u8>,
     version: u64,
     prefix_index: u64,
@@ -81,11 +81,17 @@ impl OmissionChooser {
         }
     }
 
-    /// Returns whether the next key, which has a complete prefix and then `suffix`, is omitted.
+    /// Must precede the keys of each prefix.
     #[inline]
-    pub fn omit_key(&mut self, suffix: &[u8], version: u64, is_new_prefix: bool) -> bool {
-        if is_new_prefix {
-            self.prefix_count += 1;
+    pub fn begin_prefix(&mut self) {
+        self.prefix_count += 1;
+        self.first_suffix.clear();
+    }
+
+    /// Returns whether the next key, which has a complete prefix and then the non-empty `suffix`, is omitted.
+    #[inline]
+    pub fn omit_key(&mut self, suffix: &[u8], version: u64) -> bool {
+        if self.first_suffix.is_empty() {
             suffix[..suffix.len().min(MAX_SUFFIX_BYTES)].clone_into(&mut self.first_suffix);
         }
         self.key_count += 1;

@@ -112,3 +112,18 @@ fn absent_random_suffixes_and_sequence_numbers_are_rejected() {
     assert_rejects_suffix(&open_histories(|_, _| random.random()).0, u64::MAX / 2);
     assert_rejects_suffix(&open_histories(|index, _| 2 * index).0, EVENT_COUNT + 1);
 }
+
+#[test]
+fn key_without_a_suffix_begins_its_prefix() {
+    let mut model = common::Model::new();
+    for shipment in 0..SHIPMENT_COUNT {
+        model.insert(format!("{shipment:05}/").into_bytes(), (MIN_VERSION, None));
+        // Only the first shipment lacks such a key, and it has the highest suffix.
+        let suffix = END_VERSION - shipment;
+        model.insert(format_key(shipment, suffix), (MIN_VERSION, None));
+    }
+    model.pop_first();
+    let fixture = Fixture::build(model, KeyPrefix::Delimiter);
+    let table = fixture.open(&BlockCache::new(LARGE_CACHE_BYTES)).unwrap();
+    fixture.check_reads(&table, Blocking).unwrap();
+}
