@@ -1,6 +1,13 @@
 //! Followers that start from a repository.
 
-use crate::harness::{Disk, Load, Node, Repository, assert_contains};
+use std::fs::File;
+use std::process::Stdio;
+use std::thread;
+use std::time::Duration;
+
+use crate::harness::{
+    BackgroundProcess, Disk, Load, Node, Repository, assert_contains, build_command,
+};
 
 fn create_primary() -> Node {
     Node::create_primary("--log-retention 8MiB")
@@ -84,6 +91,57 @@ fn empty_follower_seeds_from_the_repository_under_load() {
     follower.wait_for_log_line("seeded from the repository");
     assert_eq!(count_seeds(&primary), seed_count);
     primary.wait_for_info("voter_count", "3");
+}
+
+/// Starts `follower` and kills it after ever longer delays, until one start has reached the server.
+/// Returns the number of starts that were killed before.
+fn kill_during_starts(follower: &Node) -> u32 {
+    for kill_count in 0.. {
+        let arguments = format!("serve --listen {} {}", follower.address, follower.arguments);
+        let mut command = build_command(&arguments);
+        command
+            .arg("--data-dir")
+            .arg(follower.disk.get_data_directory())
+            .stdout(Stdio::null())
+            .stderr(File::create(follower.disk.get_stderr_path()).unwrap());
+        let process = BackgroundProcess(command.spawn().unwrap());
+        thread::sleep(Duration::from_millis(10).mul_f64(1.2f64.powi(kill_count as i32)));
+        drop(process);
+        let log = follower.read_stderr();
+        assert!(!log.contains("starting without --repository"), "{log}");
+        if log.contains("server started") {
+            return kill_count;
+        }
+        assert!(kill_count < 45, "{log}");
+    }
+    unreachable!()
+}
+
+#[test]
+fn seed_and_catch_up_from_the_repository_survive_kills() {
+    let (mut primary, repository) = (create_primary(), Repository::create());
+    put_thousands(&primary, "early", 20_000);
+    primary.connect().execute_for_number("DB.CHECKPOINT");
+    let _backup = repository.start_archiving(&primary);
+    let arguments = format!("--follow {} --no-vote", primary.address);
+    let arguments = format!("{arguments} {}", repository.format_option());
+    let mut follower = Node::new(Disk::create_plain(), &arguments);
+
+    for prefix in ["seeded", "missed"] {
+        put_thousands(&primary, prefix, 20_000);
+        // The archived log then spans two terms. The only follower is down, and cannot confirm the disk.
+        primary.kill();
+        primary.arguments = "--log-retention 8MiB --trust-copied-directory".to_owned();
+        primary.start();
+        archive_and_truncate(&primary, &repository);
+
+        assert!(kill_during_starts(&follower) > 0);
+
+        follower.start();
+        follower.assert_same_data(&primary);
+        assert_eq!(count_seeds(&primary), 0);
+        follower.kill();
+    }
 }
 
 #[test]
