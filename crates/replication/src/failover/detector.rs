@@ -364,7 +364,8 @@ impl FailureDetector {
         own: &MemberState,
         has_primary: bool,
     ) -> Option<Campaign> {
-        let electable_since = self.electable_since.take().unwrap_or(now);
+        let earlier_time = self.electable_since.take();
+        let electable_since = earlier_time.unwrap_or(now);
         let (node, answers) = (&context.node, context.survey.get_answers());
         let overrides = self.get_overrides(now, context);
         let grants_pre_vote =
@@ -403,8 +404,10 @@ impl FailureDetector {
             )
         })));
 
-        let mandate = mandate.ok()?;
         let is_only_candidate = needs_last_primary(support.get_membership());
+        // Such a candidate may need each member, so one late answer must not restart its delay.
+        self.electable_since = earlier_time.filter(|_| is_only_candidate && mandate.is_err());
+        let mandate = mandate.ok()?;
         let may_stand = match mandate {
             Mandate::Declared if overrides.trusts_directory => {
                 is_only_candidate || set.contains(own.peer.node_id)

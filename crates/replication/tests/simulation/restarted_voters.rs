@@ -5,7 +5,7 @@ use std::time::Duration;
 use waybill_replication::{AdminCommand, Role, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY};
-use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster, has_same_data};
+use crate::failover::{FORCE_PROMOTE, PROMOTE, cast_votes, create_cluster, has_same_data};
 use crate::support::submit_command;
 
 fn commit_on_writable_nodes(cluster: &Cluster) {
@@ -178,4 +178,18 @@ fn five_voters_spread_until_no_zone_has_a_majority() {
         (voters.len(), voters.iter().filter(is_in_first_zone).count()),
         (5, 2)
     );
+}
+
+#[test]
+fn last_primary_is_reelected_although_some_surveys_miss_a_member() {
+    let mut cluster = create_cluster(2, 0);
+    cluster.set_reachable(2, false);
+    cluster.restart_node(PRIMARY, None);
+    cast_votes(&mut cluster, 5, 1, &[PRIMARY]);
+    let has_primary = (0..40).any(|round| {
+        cluster.set_reachable(2, round % 2 == 0);
+        cluster.run_for(Duration::from_millis(300));
+        cluster.is_writable(PRIMARY)
+    });
+    assert!(has_primary, "{}", cluster.describe_nodes());
 }
