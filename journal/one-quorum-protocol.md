@@ -60,6 +60,9 @@ The directed tests, ported by another engineer (a model), found about 20 defects
   The commits are "Let a restarted asynchronous primary announce its term by a call" and "Announce a term only on a stream".
 - **Automatic changes now write to the log,** so dropping an absent voter ended a primary whose disk was full. Skipping them kept a returning follower out. A membership now takes its space from the reserve file, as the node file does.
 - **A forced promotion first excused every lost commit.** Only one that accepts a loss does: after a false `--lost`, the primary halts when the node returns, as it did before.
+- **A declaration outlived the voter's return.** That voter elected the node, which then forced a promotion against it, every 25 ms without end. A victory now forgets the loss of its supporters.
+- **An independent tester (a model) found two gaps in enrollment.** A connected voter with a hung or full disk kept its vote beside idle spares, so the primary's loss stopped commits; it is now replaced like an absent one.
+  And five voters stayed as three, one and one in three zones, because only a zone without a voter attracted one.
 
 ## Cost
 
