@@ -10,7 +10,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use crate::connection::{Connection, Info};
 use crate::load::join_thread;
@@ -21,8 +21,12 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_WAIT_DURATION: Duration = Duration::from_secs(1);
 /// Five default election timeouts. After one, a primary drops an absent follower.
 const DROP_DURATION: Duration = Duration::from_millis(3750);
+/// The declarations that a round may need beyond one for every second lost node id. A primary that
+/// did not drop its absent followers would need one for each.
+const SPARE_DECLARATION_COUNT: usize = 4;
 
 /// Calls `run`, and meanwhile declares lost the members that the cluster at `addresses` needs.
+/// Fails if those are too many.
 pub fn run_with_operator<T>(
     addresses: &[SocketAddr],
     run: impl FnOnce() -> Result<T>,
@@ -42,6 +46,10 @@ pub fn run_with_operator<T>(
         let declared_count = operator.declared_ids.len();
         let lost_count = operator.seen_ids.len().saturating_sub(addresses.len());
         println!("  node ids declared lost: {declared_count} of {lost_count} replaced");
+        ensure!(
+            declared_count <= lost_count / 2 + SPARE_DECLARATION_COUNT,
+            "the cluster has waited for {declared_count} of {lost_count} replaced node ids"
+        );
         Ok(result)
     })
 }
@@ -109,6 +117,15 @@ impl Operator {
         self.record_poll(&answers);
         let infos: Vec<Info> = answers.into_iter().map(|(_, info)| info).collect();
         let start_times = std::mem::take(&mut self.wait_start_times);
+        // A streaming follower can record a replacement, which must then join without the operator.
+        let has_streaming_follower = |info: &Info| {
+            (info.list_items("follower")).any(|follower| follower.contains("state=streaming"))
+        };
+        if (infos.iter()).any(|info| info.is_serving_primary() && has_streaming_follower(info))
+            || infos.iter().all(Info::is_serving)
+        {
+            return;
+        }
         let members: BTreeSet<_> = infos.iter().flat_map(list_awaited_members).collect();
         for (node_id, address) in members {
             let start_time = start_times.get(node_id).copied();

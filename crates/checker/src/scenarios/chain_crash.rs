@@ -115,7 +115,11 @@ fn crash_during_import(
     }
 
     let [mut primary, mut follower] = indexes.map(|index| cluster.nodes[index].lock());
-    let term = Info::fetch(primary.address)?.get_number("term")?;
+    let info = Info::fetch(primary.address)?;
+    let (term, is_synchronous) = (
+        info.get_number("term")?,
+        info.get_number("sync_followers")? > 0,
+    );
     let file_system = primary.disk.get_file_system().cloned();
     let mut crash = || crash_nodes(&mut [&mut primary, &mut follower], true, random);
     let reply = match point {
@@ -140,8 +144,8 @@ fn crash_during_import(
     let crash_time = recorder.get_elapsed();
     // A synchronous primary can resign over its held sync. The successor then lacks the unshipped frame.
     let mut running_infos = (cluster.addresses.iter()).flat_map(|&address| Info::fetch(address));
-    let has_successor =
-        running_infos.any(|info| info.get_number("term").is_ok_and(|other| other > term));
+    let has_successor = is_synchronous
+        && running_infos.any(|info| info.get_number("term").is_ok_and(|other| other > term));
     follower.start()?;
     primary.start()?;
     primary.wait_until_serving()?;

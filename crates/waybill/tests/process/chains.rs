@@ -6,7 +6,9 @@ use waybill_faultfs::generate_filler;
 use waybill_wal::FRAME_HEADER_BYTES;
 
 use crate::failover::wait_for_primary;
-use crate::harness::{Connection, Disk, Load, Node, Proxy, TIMEOUT, assert_contains, wait_until};
+use crate::harness::{
+    ASYNCHRONOUS, Connection, Disk, Load, Node, Proxy, TIMEOUT, assert_contains, wait_until,
+};
 
 /// Sends a part of 15 rows, each of which almost fills a frame.
 fn add_large_part(client: &mut Connection, import_id: u64, part_index: usize) {
@@ -22,9 +24,14 @@ fn add_large_part(client: &mut Connection, import_id: u64, part_index: usize) {
 
 #[test]
 fn kill_at_frame_1500_of_chain_drops_only_chain() {
+    check_kill_inside_chain("");
+    check_kill_inside_chain(ASYNCHRONOUS);
+}
+
+fn check_kill_inside_chain(mode_arguments: &str) {
     const PART_COUNT: usize = 100;
     // The staged rows exceed this limit, so they also occupy spill files.
-    let arguments = "--test-memory-limit 128MiB";
+    let arguments = &format!("--test-memory-limit 128MiB {mode_arguments}");
     let mut primary = Node::create_primary(arguments);
     let followers = [(); 2]
         .map(|()| Node::create_follower_on(Disk::create_plain(), &primary.address, arguments));

@@ -118,6 +118,7 @@ fn check_all_follower_images(primary_image: Image) {
                 // It may have caught up with the intact follower, but never with the primary.
                 check_read(&follower, &expected);
                 assert!(check_read(&intact_follower, &expected));
+                assert!(!(is_primary_running && check_read(&primary, &expected)));
             });
             primary_snapshots.install_image(&mut primary, Image::Current);
             primary.spawn();

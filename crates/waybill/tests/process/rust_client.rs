@@ -9,7 +9,7 @@ use waybill_client::{
     Transaction,
 };
 
-use crate::harness::{Node, TIMEOUT, TestCluster, send_signal};
+use crate::harness::{ASYNCHRONOUS, Node, TIMEOUT, TestCluster, send_signal};
 
 async fn get_row(client: &Client, key: &str) -> Result<Row> {
     Ok(client.get("t", key).await?.expect("the row exists"))
@@ -85,8 +85,13 @@ async fn every_operation_reaches_the_node() -> Result<()> {
 
 #[tokio::test]
 async fn commits_apply_once_and_reads_see_them_across_a_kill() -> Result<()> {
+    check_commits_across_a_kill("").await?;
+    check_commits_across_a_kill(ASYNCHRONOUS).await
+}
+
+async fn check_commits_across_a_kill(serve_options: &str) -> Result<()> {
     let directory = tempdir().unwrap();
-    let cluster = TestCluster::start(directory.path(), 2);
+    let cluster = TestCluster::start_with(directory.path(), 2, serve_options);
     let client = cluster.create_table("t").await;
     let mut transaction = Transaction::new();
     transaction.increment("t", "k", "n", 1);
