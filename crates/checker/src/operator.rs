@@ -133,7 +133,7 @@ impl Operator {
             self.wait_start_times.insert(node_id.to_owned(), start_time);
             if start_time.elapsed() >= MIN_WAIT_DURATION
                 && !self.dropped_ids.contains(node_id)
-                && Info::fetch(address).is_ok_and(|info| info.get_text("node_id") != node_id)
+                && Info::fetch(address).is_ok_and(|info| has_replaced_disk(&info, node_id))
             {
                 self.seen_ids.insert(node_id.to_owned());
                 self.declared_ids.insert(node_id.to_owned());
@@ -146,6 +146,14 @@ impl Operator {
             }
         }
     }
+}
+
+/// Returns whether the node with `info` runs on another disk than the member `node_id` had. A
+/// file-level copy keeps that node id until a primary accepts it.
+fn has_replaced_disk(info: &Info, node_id: &str) -> bool {
+    info.get_text("node_id") != node_id
+        || (info.get_text("role") == "follower"
+            && info.get_text("wait_reason") == "copied_directory")
 }
 
 /// Returns the node ids and addresses of the voters and followers that a node waits for.

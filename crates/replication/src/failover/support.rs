@@ -473,6 +473,11 @@ impl<'a> Support<'a> {
             (true, false) => format!(
                 "waiting for a follower to confirm this copied data directory; {TRUST_ADVICE}"
             ),
+            (false, _) if self.own.led_term == 0 => format!(
+                "this data directory is a copy of a follower's, so it has no vote until a primary \
+                 accepts it; if an election waits for its original, start that{}",
+                format_loss_advice(std::slice::from_ref(&self.own.peer))
+            ),
             (false, _) => format!(
                 "this copied data directory is outdated, as followers {} are ahead of it; start its \
                  original, which may hold further commits, or if that is lost, run `waybill promote \
