@@ -40,3 +40,13 @@ The three waits:
 
 The runs also found two errors of `waybill-checker`. It took the error of a fenced id for unjustified if the reply to `COMMIT.RESOLVE` was lost,
 and it compared the final digests while an index build still committed.
+
+After the fix of the first wait:
+
+| Run | Result |
+|---|---|
+| That history checker for 120 s with a new seed, for the default, k = 0 and k = 2 | No violation in 125 faults |
+| The seed of the first wait | Passed 90 faults |
+| The seed of the second wait, without overlapping disk faults | No wrong or lost data in 96 faults. It counted 35 `CORRUPT` replies as unexpected, all during a deliberate failure of that node's volume |
+| `chain-crash` at scale 0.25 with the default | Passed |
+| `waybill-checker faults`, seeds 11 to 14 | Seed 14 stalled. A follower's file-level copy now keeps its node id until a primary accepts it, so the checker's operator did not declare the original lost. The copy also gave the advice that is meant for a copied primary. Both are fixed |
