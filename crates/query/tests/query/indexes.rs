@@ -191,6 +191,23 @@ fn sweep_keeps_an_entry_that_is_true_again_and_is_not_exact_after_a_later_blind_
 }
 
 #[test]
+fn sweep_is_not_exact_from_any_view_before_a_blind_change_of_several_tables() {
+    for lsn_offset in 1..=2 {
+        let primary = create_primary();
+        primary.commit("TABLE.CREATE u n INT");
+        primary.commit("INDEX.CREATE - t i 1 n");
+        primary.commit("INDEX.CREATE - u i 1 n");
+        let lsn = primary.commit("COMMIT - PUT t a 1 n 1 PUT u a 1 n 1");
+        // The request ends an apply step there, as the acknowledgement of a follower can.
+        let _view = primary.database.request_view(lsn + lsn_offset).unwrap();
+        primary.commit("COMMIT - DELETERANGE t a z DELETERANGE u a z");
+        run_sweeps(&primary);
+        let (status, entry_count) = inspect_index(&primary);
+        assert_eq!((status.accuracy, entry_count), (Accuracy::Exact, 0));
+    }
+}
+
+#[test]
 fn sweep_continues_after_a_restart_and_remembers_a_blind_change_behind_it() {
     for (blind_change, expected) in [
         (None, (Accuracy::Exact, 0)),

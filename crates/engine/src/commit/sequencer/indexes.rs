@@ -147,19 +147,25 @@ impl Sequencer {
         unique_entries.encode_records(records);
         check_entry_bytes(records)?;
         self.executor.append_records(records);
-        for table in blind_tables {
-            self.announce_blind_change(input, table);
-        }
+        self.announce_blind_change(input, blind_tables);
         Ok(unique_entries)
     }
 
-    /// Must directly precede the commit of a blind change to the rows of `table_id`.
-    pub(super) fn announce_blind_change(&mut self, input: &SequencerInput<'_>, table_id: TableId) {
-        let table = self.catalog.get_table(table_id);
-        let Some(table) = table.filter(|table| !table.indexes.is_empty()) else {
+    /// Must directly precede the commit of a blind change to the rows of `table_ids`. It logs at most one
+    /// commit, so that no later view lacks that change.
+    pub(super) fn announce_blind_change(
+        &mut self,
+        input: &SequencerInput<'_>,
+        mut table_ids: BTreeSet<TableId>,
+    ) {
+        let get_table = |&id: &TableId| self.catalog.get_table(id);
+        table_ids.retain(|id| get_table(id).is_some_and(|table| !table.indexes.is_empty()));
+        if table_ids.is_empty() {
             return;
-        };
-        let changes = table.iter_maintained_indexes().filter_map(|index| {
+        }
+        let tables = table_ids.iter().filter_map(get_table);
+        let indexes = tables.flat_map(Table::iter_maintained_indexes);
+        let changes = indexes.filter_map(|index| {
             let mut status = index.status.clone();
             status.accuracy = Accuracy::Unswept;
             if let Some(sweep) = &mut status.sweep {
@@ -170,7 +176,8 @@ impl Sequencer {
         self.log_index_changes(input, Vec::new(), changes.collect());
         let lsns = &mut self.index_log.blind_change_lsns;
         lsns.retain(|&id, _| self.catalog.get_table(id).is_some());
-        lsns.insert(table_id, self.builder.get_last().lsn + 1);
+        let next_lsn = self.builder.get_last().lsn + 1;
+        lsns.extend(table_ids.into_iter().map(|id| (id, next_lsn)));
     }
 }
 

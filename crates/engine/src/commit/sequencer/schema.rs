@@ -58,7 +58,7 @@ impl Sequencer {
                 self.imports.abort_imports_into(&mut self.builder, table);
             }
             SchemaChange::ExpireRows(table, lsn) => {
-                self.announce_blind_change(input, table);
+                self.announce_blind_change(input, [table].into());
                 self.recent_writes.record_expiry(table, lsn);
             }
             SchemaChange::CreateIndex(table, ref mut index) => {
