@@ -30,6 +30,7 @@ use waybill_client::{Client, Error, ErrorCode, Import, Lsn, Transaction};
 
 use self::combined_receipts::{CombinedReceipts, read_combined_receipts};
 use self::comparison::{Comparer, Differences};
+use self::options::IfExists;
 pub use self::options::ImportOptions;
 use self::reader::{BatchReader, InputSummary, SharedState};
 use self::receipt::{EarlierImport, Receipt, find_earlier_imports};
@@ -283,7 +284,10 @@ impl ImportRun<'_> {
                     // Operation 0 is the import itself, and the others are receipts and checks of columns.
                     let cause = match &error {
                         Error::Server(error) if error.get_operation_index() == Some(0) => {
-                            "--if-exists is fail"
+                            match self.options.if_exists {
+                                IfExists::Fail => "--if-exists is fail, or an index is unique",
+                                _ => "a row violates a unique index",
+                            }
                         }
                         _ => "a table changed during the import",
                     };

@@ -41,6 +41,19 @@ async fn fail_imports_nothing_if_one_row_exists() {
 }
 
 #[tokio::test]
+async fn duplicate_in_a_unique_index_is_not_attributed_to_the_mode() {
+    let fixture = Fixture::start().await;
+    (fixture.client.create_unique_index("t", "by_n", &["n"]))
+        .await
+        .unwrap();
+    let output = fixture.run_with_input("import t -", b"key,n\na,1\nb,1\n");
+    assert_contains(
+        &output.expect_status(1).stderr,
+        "nothing was imported: a row violates a unique index",
+    );
+}
+
+#[tokio::test]
 async fn fill_loses_no_update_since_its_export() {
     let fixture = Fixture::start().await;
     let client = &fixture.client;
