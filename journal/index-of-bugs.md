@@ -101,6 +101,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [An LSN jump hid a fork from a backup](bug-jump-hides-fork-from-backup.md)
 - [The pipe of a killed export imported as complete](bug-killed-export-imports-as-complete.md)
 - [A large commit keeps getting `TRYAGAIN` beside updates of a large row](bug-large-commit-starves.md)
+- [Late answers kept the last primary from standing for election](bug-late-answers-postpone-reelection.md)
 - [The leaf of a lost relay did not follow the new primary](bug-leaf-ignores-new-primary.md)
 - [The lease waited for voters that had been replaced in synchronous mode](bug-lease-waits-for-replaced-voters.md)
 - [A long `--election-timeout` did not delay the election](bug-long-election-timeout-is-ignored.md)

@@ -160,6 +160,27 @@ Such a read adds heartbeats, which could hide a missing one, so only a third of 
 
 The first check of `ForcedLoss` was wrong twice. Of two histories that have forked already, a promotion can keep only one. And a node that enters the term but refuses its vote is no supporter.
 
+## Sweeps of the new failover protocol
+
+Fresh seeds, mostly of `transitions` and `old-disks`, with their own k and with `--sync-followers` `default`, 0 and 2. None violated an invariant of the data. They are far fewer than the 100,000 that the rarest earlier defects needed.
+
+| Code | Seeds | Failures |
+|---|---|---|
+| Through 3f7757c | 3,200 | 13, by the four wrong guesses above |
+| af45bfd to 8c519e1 | 6,460 | 6 with k = 2: four clusters had too few willing followers, and two needed a step that the operator lacked |
+| ea973ce | 3,570 | None |
+| e4dd467 | 2,020 | [A stall of the product](bug-late-answers-postpone-reelection.md), and the first case below |
+| 428fa30 | 1,450 | None |
+
+Of 3,000 random histories at 1c5acbc, four failed. One was a loop of elections after a declared voter had returned (`declared_voter_that_returns_and_votes_causes_no_further_elections`), two were errors of the test, and one is the last case below.
+
+**Open.** These fail without a known defect of the product. The seeds are historical.
+
+- The operator's removal of a surplus voter does not count as an active declaration, so the wait seems to end by itself (`old-disks --sync-followers 0`, 5400014146).
+- After a declaration, a forced promotion retries by itself, which `RepeatedOverride` forbids (`transitions` 40464).
+- The operator never changes `--follow`. That is the step for a copy that knows no address (`transitions` 40145), and for a primary whose spare followers are all behind a relay (`old-disks --sync-followers 2`, 5200016303).
+- With k = 0, a clone wins a term but accepts no write, and a follower fetches the original's further commits. A forced promotion prefers the later term and discards them, which violates `ForcedLoss` (random history `Clone` 10306).
+
 ## Planted bugs
 
 `scripts/test-mutations.sh` (at first `plant-bugs.sh`) applies each patch to a temporary copy and runs only the simulation's quick tests.
