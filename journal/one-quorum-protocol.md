@@ -63,6 +63,8 @@ The directed tests, ported by another engineer (a model), found about 20 defects
 - **A declaration outlived the voter's return.** That voter elected the node, which then forced a promotion against it, every 25 ms without end. A victory now forgets the loss of its supporters.
 - **An independent tester (a model) found two gaps in enrollment.** A connected voter with a hung or full disk kept its vote beside idle spares, so the primary's loss stopped commits; it is now replaced like an absent one.
   And five voters stayed as three, one and one in three zones, because only a zone without a voter attracted one.
+- **A CPU quota counted as a slow disk.** The sync monitor now leaves out the time in which the supervisor woke late, and three runs of 60 s at 0.1 cores had no such resignation. Each still had one or two elections and one aborted import.
+  In the run that was traced, the followers had elected a successor to a primary that seemed absent, which they cannot tell from a frozen one.
 
 ## Cost
 
