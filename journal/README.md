@@ -18,6 +18,9 @@ current ones.
 | | [Commit path](commit-path.md) | How are commits serialized without locks or disk reads? |
 | | [Serial stage](serial-stage.md) | What does a commit cost the primary, and what must be serial? |
 | | [Commit ids](commit-ids.md) | How is a repeated id found without a row for each? |
+| | [Final conflicts](final-conflicts.md) | How is a `CONFLICT` final while a retry loop keeps its id? |
+| | [Returned values](returned-values.md) | How does a resend return the same values? |
+| | [Where the time goes](time-breakdown.md) | What limits the ledger load with three voters, on one machine and on nine? |
 | | [I/O threads](io-threads.md) | Why does a commit cost more at a low rate, and what bounds the peak? |
 | | [Tail latency](tail-latency.md) | What makes a window of the ledger load fail? |
 | | [Wake-ups](wake-ups.md) | How does the simulation find a lost wake-up? |
@@ -38,11 +41,23 @@ current ones.
 | | [Expiry](expiry.md) | How do old rows disappear equally on all nodes? |
 | | [Compaction](compaction.md) | Which runs are merged, and what does that cost reads? |
 | | [Merge policy](merge-policy.md) | How is 2 TB written only four times, without slowing cold scans? |
+| | [Online repair](online-repair.md) | How is a damaged block replaced when no peer has the same file? |
+| | [Terabytes](terabytes.md) | How do digests, filters, merges and descriptors keep up? |
+| | [Blocking threads](blocking-thread-heaps.md) | Why did a cold promoted node exceed its memory limit? |
+| Schema | [Catalog](catalog.md) | How are tables versioned, and what happens to a commit that arrives after a change? |
+| | [Types](types.md) | How are booleans, timestamps and decimals kept exact? |
+| | [Column changes](column-changes.md) | What does a rename or a drop do to commits, imports, the feed and clients? |
+| | [Conditional imports](conditional-imports.md) | How does an import fill or fail without reading rows in replay? |
+| | [Queries](queries.md) | How does a read filter and count with bounded work? |
+| | [Indexes](indexes.md) | How does an index stay exact when imports and expiry read no row? |
 | Reads | [Warm read path](read-path.md) | Where does a cached read spend its time? |
 | | [Cold reads](cold-reads.md) | How do cache misses avoid delaying hits? |
 | | [Request shapes](shapes.md) | What is slow outside the ledger load? |
 | Cluster | [Replication](replication.md) | How do followers resume, re-seed and measure lag? |
 | | [Failover](failover.md) | How is a new primary chosen without losing a commit? |
+| | [Synchronous default](synchronous-default.md) | Should a commit wait for a follower by default? |
+| | [One quorum](one-quorum-protocol.md) | Why do elections, commits and lag share one rule? |
+| | [Latest reads](latest-reads.md) | How does any node reflect every acknowledged commit? |
 | | [Hand-over](hand-over.md) | When is a silent, slow or stopping primary replaced? |
 | | [Client routing](client-routing.md) | How does a client leave a node that sends no error? |
 | | [Old disks](old-disks.md) | How does a restarted node learn that its disk is current? |
@@ -50,12 +65,19 @@ current ones.
 | | [Runs on one machine](performance-runs.md), [at scale](scaling-runs.md) | What did release 0.1.0 measure, run by run? |
 | | [Stream compression](stream-compression.md) | When is it worth compressing the log for a follower? |
 | | [Backup](backup.md) | How are backup, restore and repair built on the log? |
+| | [Backup cost](backup-cost.md) | How do a backup's listings, reads and requests follow the changes? |
+| | [Backup failures](backup-failure-signals.md) | How is a gap or a stall reported? |
+| | [Resumed copies](resumed-copies.md) | What can a seed or a restore trust after a crash? |
 | Product | [Change feed](change-feed.md) | How does a feed page through an import? |
+| | [Feed filter](feed-filter-and-types.md) | How does a consumer skip other tables, and share the export's encoding? |
 | | [Import and export](import-export.md) | How is a file never applied twice? |
 | | [The tools and the clients](interfaces.md) | Where did export, `tail`, import and the clients lose time? |
 | | [Security](security.md) | How are TLS, roles, monitoring and settings added? |
+| | [Revoked passwords](revoked-passwords-and-clear-text.md), [certificates](certificate-checks.md) | When is a connection closed or refused, and a certificate reloaded? |
 | Testing | [Fault model](fault-model.md) | What may a disk do at a power loss? |
 | | [Simulation](simulation.md) | How does a whole cluster run from one seed? |
+| | [Failover model](failover-model.md) | What does the exhaustive search cover, and what did it find? |
+| | [Long runs](fault-test-results.md) | What have the fault tools found? |
 | | [History checker](history-checker.md) | How is the binary checked from outside? |
 | | [Verification](verification.md) | What did an independent check of failover and of the tests find? |
 | | [Load generator](load-generator.md) | How is load generated and checked cheaply? |
