@@ -57,6 +57,7 @@ current ones.
 | | [Failover](failover.md) | How is a new primary chosen without losing a commit? |
 | | [Synchronous default](synchronous-default.md) | Should a commit wait for a follower by default? |
 | | [One quorum](one-quorum-protocol.md) | Why do elections, commits and lag share one rule? |
+| | [Failover figures](failover-figures.md) | How long did failovers of release 0.2.0 take? |
 | | [Latest reads](latest-reads.md) | How does any node reflect every acknowledged commit? |
 | | [Hand-over](hand-over.md) | When is a silent, slow or stopping primary replaced? |
 | | [Client routing](client-routing.md) | How does a client leave a node that sends no error? |

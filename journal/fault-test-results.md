@@ -50,3 +50,8 @@ After the fix of the first wait:
 | The seed of the second wait, without overlapping disk faults | No wrong or lost data in 96 faults. It counted 35 `CORRUPT` replies as unexpected, all during a deliberate failure of that node's volume |
 | `chain-crash` at scale 0.25 with the default | Passed |
 | `waybill-checker faults`, seeds 11 to 14 | Seed 14 stalled. A follower's file-level copy now keeps its node id until a primary accepts it, so the checker's operator did not declare the original lost. The copy also gave the advice that is meant for a copied primary. Both are fixed |
+
+## The loss of the primary under the whole ledger load
+
+At `2540d10`, on a 32-core VM with five default nodes, at 40,000 commits/s and 150,000 reads/s (`benchmarks/lose-primary.py`). Each trial kills the primary and deletes its directory.
+**All 21 trials kept every acknowledged commit, without an operator.** The slowest commit of a trial took 159 to 301 ms; the median was 223 ms, and six trials exceeded 250 ms.

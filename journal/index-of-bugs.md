@@ -19,7 +19,9 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A backup took a fork with lower LSNs for a lagging node](bug-backup-takes-fork-for-short-log.md)
 - [`backup --checkpoint-interval` bounded no log](bug-backup-takes-no-checkpoint.md)
 - [An earlier release restored a newer backup, and then expired rows early](bug-backup-version-not-raised.md)
+- [The generator measured a lagging follower on the primary](bug-bench-probes-read-from-primary.md)
 - [A checkpoint's upload paused the log's](bug-checkpoint-upload-pauses-log.md)
+- [A client stayed on a follower after its name or load balancer had moved](bug-client-keeps-connection-to-follower.md)
 - [A client kept the database of the only node that answered at its start](bug-client-pins-minority-database.md)
 - [`member remove --lost` was refused although a clone could replace the voter](bug-clone-cannot-replace-lost-voter.md)
 - [A clone of an asynchronous primary led the same term as its original](bug-clone-leads-beside-original.md)
@@ -89,9 +91,11 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [Wrong passwords on the HTTP port were not counted](bug-http-guesses-not-counted.md)
 - [Connections without a password kept out operators, followers and probes](bug-idle-connections-keep-out-operators.md)
 - [A CSV file that was cut at the start of a row imported as complete](bug-import-accepts-cut-at-row-start.md)
+- [An import named `--if-exists fail` as the cause of a duplicate](bug-import-blames-mode-for-duplicate.md)
 - [A repeated commit of an import dropped its operations](bug-import-commit-drops-operations.md)
 - [The key filters of open imports exceeded the memory limit](bug-import-filters-exceed-memory.md)
 - [An import stored garbled text for some encodings](bug-import-garbles-encodings.md)
+- [A valid import got `CONFLICT` for a key of another table](bug-import-guard-hash-collisions.md)
 - [An open import pins more disk space than `--import-log-limit`](bug-import-log-limit-ignores-padding.md)
 - [A merging import made a row too large to update](bug-import-merge-exceeds-row-limit.md)
 - [An open import merged into a table that logs whole rows](bug-import-merges-after-setlog.md)
@@ -99,6 +103,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [An import was refused if its table names exceeded 4 KiB together](bug-import-refuses-long-table-list.md)
 - [An interrupted `repair --reseed` led to the deletion of the old files](bug-interrupted-reseed-deletes-files.md)
 - [An LSN jump hid a fork from a backup](bug-jump-hides-fork-from-backup.md)
+- [A key without a suffix stopped the flush of a debug build](bug-key-without-suffix-stops-flush.md)
 - [The pipe of a killed export imported as complete](bug-killed-export-imports-as-complete.md)
 - [A large commit keeps getting `TRYAGAIN` beside updates of a large row](bug-large-commit-starves.md)
 - [Late answers kept the last primary from standing for election](bug-late-answers-postpone-reelection.md)
@@ -139,6 +144,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [The only follower was replaced without `--lost` while a third voter was pending](bug-pending-voter-allows-replacement.md)
 - [A piped import was aborted while its comparison waited for memory](bug-piped-import-times-out-in-comparison.md)
 - [A pipelined `READ MINLSN` or `FEED.READ` got no reply allowance](bug-pipelined-read-gets-no-allowance.md)
+- [A text dump of PostgreSQL imported its escapes as text](bug-postgres-text-dump.md)
 - [A rolled-back primary was a member of its own follower set](bug-primary-is-its-own-follower.md)
 - [Followers of an asynchronous primary without a database advised no step](bug-primary-rolled-back-to-no-database.md)
 - [A burst of HTTPS probes evicted itself](bug-probe-burst-evicts-itself.md)
@@ -213,6 +219,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A follower with a low disk stopped serving for a seed that could not fit](bug-seed-that-cannot-fit.md)
 - [A follower with a low disk finished a seed, and never served it](bug-seed-that-never-drains.md)
 - [Thirteen simulated clusters never recovered](bug-simulated-clusters-never-recover.md)
+- [A simulation seed did not reproduce](bug-simulation-depends-on-addresses.md)
 - [A slow import did not survive a lost connection](bug-slow-import-loses-connection.md)
 - [`SLOWLOG` named the wrong read of a pipeline](bug-slow-log-names-wrong-read.md)
 - [A slow but steady reader was disconnected](bug-slow-reader-disconnected.md)
@@ -230,6 +237,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [The successor of a pending rise of k commits beside a promoted node](bug-successor-forgets-earlier-voters.md)
 - [A promoted primary waited for a voter that was gone long ago](bug-successor-waits-for-dropped-voter.md)
 - [Superseded operands never counted as garbage](bug-superseded-operands.md)
+- [An index was declared exact although it had stale entries](bug-sweep-precedes-change-of-two-tables.md)
 - [A switchover during a change of voters gave one term two primaries](bug-switchover-during-voter-change.md)
 - [Open table files could use up the mappings of the process](bug-table-files-exhaust-mappings.md)
 - [`TABLE.STATS` counted the rows of unsynced commits](bug-table-stats-counts-unsynced-rows.md)

@@ -90,6 +90,19 @@ A commit spends about 70% of its time in syncs or behind another group's, and un
 The machines mostly wait, so coordination comes first: ship after the primary's log sync, and take replay off the reply's path. On one disk, the bytes of flushes, merges and zero-filling set both the rate and the tail.
 On separate machines, the primary's work per follower must not grow with its own overload, and the stall of two followers needs its cause. These hosts withheld too much CPU time to judge a p99 of 10 ms.
 
+## After the new failover protocol, the catalog and the indexes
+
+One machine, 20 s per run, alternating. The host withheld up to a third of the CPU time, so these runs can only exclude a large change in CPU time. None passed, and every answer was right.
+
+| Load | Commit | Commit p50 / p99, ms | Primary's CPU time, s | Steal time, CPU s |
+|---|---|---|---|---|
+| 100,000/s, k = 0 | `13509e9` | 2,527 / 4,096; 24 / 402; 17 / 420 | 77 (at 81,000/s); 101 (in 30 s); 77 | 328; 264; 214 |
+| | `2540d10` | 9.3 / 23; 21 / 162; 486 / 1,684 | 80; 74; 75 | 48; 133; 306 |
+| 40,000/s, k = 1 | `2540d10` | 4.3 / 15; 4.8 / 22; 32 / 167 | 72; 68; 53 | 11; 0.6; 143 |
+| The same with two indexes, and a build of a third | `2540d10` | 4.5 / 18; 6.1 / 57; 8.7 / 258 | 97; 89; 83 | Not recorded |
+
+No run reported the end of the third index's build. The run at 40,000/s with almost no steal time still had a p99 of 22 ms, and a slowest commit of 94 ms.
+
 ## The question for separate machines
 
 On one machine, five nodes saturate their common disk at 150,000 commits/s with three voters, so that run hides every other limit.
