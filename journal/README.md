@@ -84,6 +84,7 @@ current ones.
 | | [Load generator](load-generator.md) | How is load generated and checked cheaply? |
 | | [Baseline](baseline.md) | What did the first complete version achieve? |
 | | [Peer comparison](peer-comparison.md) | How do the baseline, PostgreSQL and Valkey compare? |
+| | [TLS cost](tls-cost.md) | What does encryption cost? |
 | | [Restored fault tests](restored-fault-tests.md) | Which histories had the tests avoided? |
 | Bugs | [Index](index-of-bugs.md), [earlier bugs](bugs.md) | What did the tests find? |
 | | [Checks and cost of the fixes](cost-of-fixes.md) | What ran on the fixed code, and is it slower? |

@@ -21,3 +21,6 @@ Only a record outside the disk, written before each acknowledgement, separates t
 **Attempt: jump at every restart.** A developer (a model) built it. The expected failure then passed, as did the 204 other simulated replication tests. But an ordinary restart went from LSN 4 to 1,099,511,887,776,
 which `restart_of_an_asynchronous_primary_leaves_no_gap_in_the_lsns` now rejects. LSNs must also stay below 2^53, which at most 8,192 such jumps exhaust, so a crash loop would end a database for good.
 A shorter jump would last longer, but breaks the same promise. The attempt was removed.
+
+**A fix is left to try.** The proof above covers the loss, but no longer the reuse. Every restart is now an election, and one with k of at least 1 skips 2^24 LSNs, of which 5 × 10^8 fit.
+The same gap with k = 0, with `DIVERGED` for an LSN inside it, would leave only rollbacks across a restart or by more than 2^24 frames.

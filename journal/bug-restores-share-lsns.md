@@ -56,3 +56,6 @@ Recording restores in the repository would not record A's promotions, and needs 
 | Scale the clock, so that jumps fit between two restores | 2^53 leaves a factor of 8 for 28 years; a promotion would still be ahead for 38 hours |
 
 `backup::promotions::later_restore_accepts_no_lsn_of_an_earlier_one_and_its_lossy_promotion` asserts the answers. It replaces an expected failure that demanded the order of the LSNs.
+
+**Still open.** The proof covers only a bare integer, so rejecting the epoch id is a decision on cost. No forced promotion is needed: of two restores that start 60 s apart and both run, the first reaches
+the second's LSNs after 25 minutes at 40,000 commits/s. `tail` neither prints nor accepts a `database_id`; putting it into the cursor is left to try.
