@@ -55,3 +55,18 @@ After the fix of the first wait:
 
 At `2540d10`, on a 32-core VM with five default nodes, at 40,000 commits/s and 150,000 reads/s (`benchmarks/lose-primary.py`). Each trial kills the primary and deletes its directory.
 **All 21 trials kept every acknowledged commit, without an operator.** The slowest commit of a trial took 159 to 301 ms; the median was 223 ms, and six trials exceeded 250 ms.
+
+## Independent checks of the new protocol and features
+
+Two testers (models) who wrote none of the code used real processes and debug builds, mostly before `2bc3380`.
+
+| Subject | Runs | Findings |
+|---|---|---|
+| Failover | 23 recorded histories with 511 faults and 2.7 million commits; 312 with the runbook; 96 upgrades from `13509e9`; about 100 directed cases | No lost commit and no wrong answer. Nine histories failed on errors of the script and were not repeated, and one on `CORRUPT` replies during a volume failure. Fixed: a connected voter that cannot sync was never replaced, and five voters stayed unbalanced over three zones |
+| Types, indexes, imports and repair | 43 runs of a minute against a model, and directed cases | Four bugs, all fixed; one was [a wrong count](bug-sweep-precedes-change-of-two-tables.md) |
+
+Still open from these checks:
+
+- With three nodes, one voter's disk hung or low, and a second voter restarted, the runbook's remedy for `stalled_voters` does not help, and `wait_reason` does not name a hung disk.
+- An empty follower advises `member remove --lost`, which fails at its address. A follower can advise a forced promotion while the primary runs and waits for voters.
+- `restore --lsn` refuses an LSN that an election has skipped, with a message that says the backup covers it.

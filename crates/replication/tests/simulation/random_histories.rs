@@ -367,3 +367,10 @@ fn clone_of_one_disk_violates_no_invariant() {
 fn overrides_at_any_time_violate_no_invariant() {
     check_seeds(DiskFaults::Overrides);
 }
+
+/// A known issue: a forced promotion prefers a clone's later term to the commits of its original.
+#[test]
+#[should_panic(expected = "ForcedLoss")]
+fn forced_promotion_after_a_clone_keeps_the_commits_of_the_original() {
+    check_seed(10306, DiskFaults::Clone);
+}
