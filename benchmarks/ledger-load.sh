@@ -4,6 +4,11 @@
 #
 # usage: ledger-load.sh [BENCH_OPTION ...]
 #   WAYBILL         the server binary (default: target/release/waybill)
+#   VERDICT         if set, prints only this label and the verdict, whose figures measure-costs.py defines
+#   LAYOUT          gives the settings below their defaults for 32 CPUs:
+#                   one-machine: the primary and four followers share the disk of /var/tmp
+#                   own-disk: the primary has that disk and 14 CPUs. Two followers (or FOLLOWER_COUNT=1)
+#                   use /dev/shm with syncs of 0.3 ms, and answer 37,500 reads/s each
 #   GENERATOR       the load command (default: "$WAYBILL bench")
 #   CPU_LISTS       taskset lists: the primary, each follower, then the generator (default: no affinity)
 #   FOLLOWER_COUNT  default 4
@@ -11,11 +16,26 @@
 #   BASE_PORT       default 7400
 #   TMPDIR          holds the data, which is removed afterwards
 #   FOLLOWER_TMPDIR holds the followers' data instead, such as /dev/shm
+#   FOLLOWER_SYNC_DELAY_US  is added to each sync of a follower
+#   LOG_DIRECTORY   keeps the log of each node, as INDEX.log
 #   LOSE_PRIMARY_AFTER  seconds into the measurement at which to kill the primary and delete its directory
 #   NODE_MEMORY     a cgroup limit for each node, page cache included, such as 1300M; needs root
 #   CGROUP_PARENT   holds those cgroups (default: this process's memory cgroup of version 1)
 set -euo pipefail
 
+case ${LAYOUT:-} in
+'') ;;
+one-machine) : "${TMPDIR:=/var/tmp}" "${CPU_LISTS:=0-9 10-13 14-17 18-21 22-25 26-31}" ;;
+own-disk)
+    : "${TMPDIR:=/var/tmp}" "${FOLLOWER_TMPDIR:=/dev/shm}" "${FOLLOWER_COUNT:=2}" "${FOLLOWER_SYNC_DELAY_US:=300}"
+    ((FOLLOWER_COUNT != 1)) || : "${CPU_LISTS:=0-15 16-23 24-31}"
+    : "${CPU_LISTS:=0-13 14-19 20-25 26-31}"
+    [[ $* == *--read-rate* ]] || set -- --read-rate $((37500 * FOLLOWER_COUNT)) "$@"
+    ;;
+*) echo "LAYOUT is '$LAYOUT', expected one-machine or own-disk" >&2 && exit 2 ;;
+esac
+scripts=$(dirname "$0")
+[[ ! -v VERDICT ]] || : "${GENERATOR:=$scripts/measure-costs.py}"
 waybill=${WAYBILL:-target/release/waybill}
 follower_count=${FOLLOWER_COUNT:-4}
 base_port=${BASE_PORT:-7400}
@@ -23,7 +43,8 @@ read -ra generator <<<"${GENERATOR:-$waybill bench}"
 read -ra cpu_lists <<<"${CPU_LISTS:-}"
 read -ra serve_options <<<"${SERVE_OPTIONS:-}"
 all_cpus=$(awk '/Cpus_allowed_list/ { print $2 }' /proc/self/status)
-directory=$(mktemp -d)
+directory=$(mktemp -d -p "${TMPDIR:-/tmp}")
+log_directory=${LOG_DIRECTORY:-$directory}
 follower_directory=$(mktemp -d -p "${FOLLOWER_TMPDIR:-$directory}")
 cgroup_parent=${CGROUP_PARENT:-/sys/fs/cgroup/memory$(awk -F: '$2 == "memory" { print $3 }' /proc/self/cgroup)}
 pids=()
@@ -38,6 +59,8 @@ remove_cluster() {
 }
 trap 'remove_cluster 2>/dev/null' EXIT
 
+mkdir -p "$log_directory"
+[[ -z ${FOLLOWER_SYNC_DELAY_US:-} ]] || cc -O2 -shared -fPIC -o "$directory/slow-syncs.so" "$scripts/slow-syncs.c"
 "$waybill" init --data-dir "$directory/0" >/dev/null
 for ((index = 0; index <= follower_count; index++)); do
     addresses+=("127.0.0.1:$((base_port + index))")
@@ -46,20 +69,23 @@ for ((index = 0; index <= follower_count; index++)); do
     launcher=(taskset -c "${cpu_lists[index]:-$all_cpus}")
     if [[ -n ${NODE_MEMORY:-} ]]; then
         cgroups+=("$cgroup_parent/waybill-$$-$index")
-        launcher+=("$(dirname "$0")/scale/limit-memory.sh" "${cgroups[index]}" "$NODE_MEMORY")
+        launcher+=("$scripts/scale/limit-memory.sh" "${cgroups[index]}" "$NODE_MEMORY")
+    fi
+    if ((index > 0)) && [[ -n ${FOLLOWER_SYNC_DELAY_US:-} ]]; then
+        launcher+=(env "SYNC_DELAY_US=$FOLLOWER_SYNC_DELAY_US" "LD_PRELOAD=$directory/slow-syncs.so")
     fi
     "${launcher[@]}" "$waybill" serve --listen "${addresses[index]}" "${role[@]}" "${serve_options[@]}" \
-        >"$directory/$index.log" 2>&1 &
+        >"$log_directory/$index.log" 2>&1 &
     pids+=($!)
 done
 for ((index = 0; index <= follower_count; index++)); do
-    timeout 30 bash -c "until grep -qE 'serving as|caught up' '$directory/$index.log'; do sleep 0.05; done"
+    timeout 30 bash -c "until grep -qE 'serving as|caught up' '$log_directory/$index.log'; do sleep 0.05; done"
 done
 
 # Passes on the generator's messages, of which one announces the measurement.
 watch_generator() {
     while read -r line; do
-        echo "$line" >&2
+        [[ -v VERDICT && $line =~ ^(created|measuring) ]] || echo "$line" >&2
         if [[ -n ${LOSE_PRIMARY_AFTER:-} && $line == measuring* ]]; then
             sleep "$LOSE_PRIMARY_AFTER"
             kill -KILL "${pids[0]}" && rm -rf "$directory/0" && echo 'lost the primary'
@@ -69,8 +95,10 @@ watch_generator() {
 
 status=0
 WAYBILL_ADDRESS=127.0.0.1:$base_port NODE_PIDS=${pids[*]} NODE_ADDRESSES=${addresses[*]} \
+    WAYBILL=$waybill PRIMARY_DIRECTORY=$directory \
     taskset -c "${cpu_lists[follower_count + 1]:-$all_cpus}" "${generator[@]}" "$@" \
     2> >(watch_generator) || status=$?
+[[ ! -v VERDICT ]] || exit "$status"
 
 for index in "${!pids[@]}"; do
     process=/proc/${pids[index]}
@@ -82,5 +110,5 @@ for index in "${!pids[@]}"; do
         "$(awk '/VmHWM/ { printf "%d MiB", $2 / 1024 }' "$process/status")" \
         "$(awk '/^write_bytes/ { printf "%d MB", $2 / 1e6 }' "$process/io")"
 done
-grep -hE 'WARN|ERROR' "$directory"/*.log | head -n 5 || true
+grep -hE 'WARN|ERROR' "$log_directory"/*.log | head -n 5 || true
 exit "$status"

@@ -2,53 +2,30 @@
 """Runs `waybill bench`, and prints what each node spent per operation in the measured period.
 
 usage: GENERATOR=benchmarks/measure-costs.py benchmarks/ledger-load.sh [BENCH_OPTION ...]
-  BENCH_BINARY  the generator, which may be newer than the nodes (default: target/release/waybill)
+  BENCH_BINARY  the generator, which may be newer than the nodes (default: $WAYBILL)
+  VERDICT       if set, only the verdict is printed, after this label
 
 A node's operations are the reads that it serves or, if it serves none, the commits.
+The verdict has the times in ms, and these figures:
+  p99       of the worst window
+  disk      what the device of the primary's directory has written, for all processes
+  B/commit  what all nodes have written to disks, then their logs and tables alone (also on tmpfs)
+  us/commit CPU time of the primary, then of each follower without the threads that serve reads
+  us/read   the CPU time of those threads
 """
 
 import json
 import os
-import socket
 import subprocess
 import sys
 from collections import Counter
 from contextlib import suppress
-from pathlib import Path
+from typing import Any
 
-Counters = dict[str, float]
-BYTE_COUNTERS: dict[str, str] = {
-    "log": "log_written_bytes",
-    "flushed": "store_flushed_bytes",
-    "compacted": "store_compacted_bytes",
-}
+from node_counters import BYTE_COUNTERS, Counters, read_machine_counters, read_node_counters
 
-
-def read_counters(pid: str, address: str) -> Counters:
-    host, port = address.rsplit(":", 1)
-    with socket.create_connection((host, int(port))) as connection:
-        connection.sendall(b"*1\r\n$4\r\nINFO\r\n")
-        stream = connection.makefile("rb")
-        lines = stream.read(int(stream.readline()[1:])).decode().splitlines()
-    lines += Path(f"/proc/{pid}/io").read_text().splitlines()
-    fields = dict(line.split(":", 1) for line in lines if ":" in line)
-    names = BYTE_COUNTERS | {"device": "write_bytes", "read": "read_bytes"}
-    ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
-    cpu_micros = sum(map(int, ticks)) * 1e6 / os.sysconf("SC_CLK_TCK")
-    counters = {name: int(fields[field]) for name, field in names.items()} | {"cpu": cpu_micros}
-    return Counter(counters | read_thread_counters(pid))
-
-
-def read_thread_counters(pid: str) -> Counters:
-    """Returns the CPU microseconds and the context switches of the threads, summed by name."""
-    counters: Counters = Counter()
-    for task in Path(f"/proc/{pid}/task").iterdir():
-        with suppress(FileNotFoundError, ProcessLookupError):
-            name = (task / "comm").read_text().strip()
-            cpu_nanos, _, switch_count = map(int, (task / "schedstat").read_text().split())
-            counters[f"cpu:{name}"] += cpu_nanos / 1000
-            counters[f"switches:{name}"] += switch_count
-    return counters
+Record = dict[str, Any]
+READ_THREAD_COUNTERS = ("cpu:io", "cpu:disk-read")
 
 
 def describe_threads(spent: Counters, operation_count: float) -> str:
@@ -60,7 +37,7 @@ def describe_threads(spent: Counters, operation_count: float) -> str:
     return f"  us (context switches) by thread: {', '.join(parts)}"
 
 
-def describe_period(record: dict) -> str:
+def describe_period(record: Record) -> str:
     template = "{rate} {kind}/s, p50 {p50:.2f} p99 {p99:.2f} max {max:.1f} ms"
     parts = [
         template.format(kind=kind, rate=record[kind]["rate"], **record[kind]["latency_ms"])
@@ -69,13 +46,11 @@ def describe_period(record: dict) -> str:
     return "; ".join([*parts, f"lag {record['lag_ms']['max']:.0f} ms"])
 
 
-def print_costs(summary: dict, first: list[Counters], last: list[Counters]) -> None:
+def print_costs(summary: Record, nodes: list[Counters]) -> None:
     commit_count = summary["commits"]["rate"] * summary["end_s"]
-    reads_per_node = summary["reads"]["rate"] * summary["end_s"] / max(1, len(first) - 1)
-    total_bytes = 0.0
-    for index, (before, after) in enumerate(zip(first, last, strict=True)):
-        spent = {name: after[name] - before[name] for name in after}
-        is_reader = reads_per_node > 0 and (index > 0 or len(first) == 1)
+    reads_per_node = summary["reads"]["rate"] * summary["end_s"] / max(1, len(nodes) - 1)
+    for index, spent in enumerate(nodes):
+        is_reader = reads_per_node > 0 and (index > 0 or len(nodes) == 1)
         unit, count = ("read", reads_per_node) if is_reader else ("commit", commit_count)
         if count == 0:
             continue
@@ -86,36 +61,94 @@ def print_costs(summary: dict, first: list[Counters], last: list[Counters]) -> N
                 f"{name} {spent[name] / commit_count:.0f}" for name in [*BYTE_COUNTERS, "device"]
             )
             line += f"; bytes written per commit: {', '.join(sizes)}"
-            total_bytes += sum(spent[name] for name in BYTE_COUNTERS) / commit_count
         print(line, describe_threads(spent, count), sep="\n")
-    print(f"{summary['verdict']}: {describe_period(summary)}; {total_bytes:.0f} bytes per commit")
+
+
+def describe_outcome(summary: Record, windows: list[Record]) -> str:
+    commit_p99, read_p99 = (
+        max(window[kind]["latency_ms"]["p99"] for window in windows)
+        for kind in ("commits", "reads")
+    )
+    latency = summary["commits"]["latency_ms"]
+    verdict = {"pass": "PASS", "missed_limits": "FAIL", "wrong_answers": "WRONG ANSWERS"}
+    passed_count = summary["window_count"] - summary["failed_window_count"]
+    text = (
+        f"{verdict[summary['verdict']]} {summary['commits']['rate'] / 1000:.0f}k/s"
+        f" windows {passed_count}/{summary['window_count']}"
+        f" p50 {latency['p50']:.2f} p99 {commit_p99:.1f} max {latency['max']:.0f}"
+        f" read-p99 {read_p99:.1f} lag {summary['lag_ms']['max']:.0f}"
+    )
+    for kind in ("errors", "wrong_answers"):
+        if summary[kind]["count"]:
+            text += f" {kind} {summary[kind]['count']} ({summary[kind]['first'][:100]})"
+    return text
+
+
+def describe_costs(summary: Record, machine: Counters, nodes: list[Counters]) -> str:
+    seconds = machine["seconds"]
+    parts = [
+        f"steal {100 * machine['steal_ticks'] / machine['ticks']:.1f}%",
+        f"disk {machine['written'] / seconds / 1e6:.0f}MB/s {machine['writes'] / seconds:.0f}w/s",
+    ]
+    read_micros = [sum(spent[name] for name in READ_THREAD_COUNTERS) for spent in nodes]
+    if commit_count := summary["commits"]["rate"] * seconds:
+        device_bytes = sum(spent["device"] for spent in nodes)
+        payload_bytes = sum(spent[name] for spent in nodes for name in BYTE_COUNTERS)
+        parts.append(
+            f"B/commit {device_bytes / commit_count:.0f} ({payload_bytes / commit_count:.0f})"
+        )
+        follower_costs = (
+            f"{(spent['cpu'] - micros) / commit_count:.1f}"
+            for spent, micros in zip(nodes[1:], read_micros[1:], strict=True)
+        )
+        parts.append(f"us/commit {nodes[0]['cpu'] / commit_count:.1f} {','.join(follower_costs)}")
+    if (read_count := summary["reads"]["rate"] * seconds) and len(nodes) > 1:
+        parts.append(f"us/read {sum(read_micros[1:]) / read_count:.1f}")
+    return " ".join(parts)
+
+
+def subtract_counters(after: Counters, before: Counters) -> Counters:
+    return Counter({name: after[name] - before[name] for name in after})
+
+
+def update_counters(nodes: list[Counters]) -> None:
+    """Reads the counters of each node. One that has exited or is frozen keeps its last ones."""
+    pids, addresses = os.environ["NODE_PIDS"].split(), os.environ["NODE_ADDRESSES"].split()
+    for index, (pid, address) in enumerate(zip(pids, addresses, strict=True)):
+        with suppress(OSError):
+            nodes[index] = read_node_counters(pid, address)
 
 
 def main() -> int:
-    pids, addresses = os.environ["NODE_PIDS"].split(), os.environ["NODE_ADDRESSES"].split()
-    binary = os.environ.get("BENCH_BINARY", "target/release/waybill")
+    label, directory = os.environ.get("VERDICT"), os.environ["PRIMARY_DIRECTORY"]
+    binary = os.environ.get("BENCH_BINARY", os.environ["WAYBILL"])
     command = [binary, "bench", "--json", *sys.argv[1:]]
     generator = subprocess.Popen(
         command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
     )
+    assert generator.stdout
+    windows: list[Record] = []
+    nodes: list[Counters] = [Counter() for _ in os.environ["NODE_PIDS"].split()]
     samples: list[list[Counters]] = []
     for line in generator.stdout:
         record = json.loads(line) if line.startswith("{") else {"type": "message"}
         if record["type"] == "window" or line.startswith("measuring"):
-            samples.append(list(map(read_counters, pids, addresses)))
+            update_counters(nodes)
+            samples.append([read_machine_counters(directory), *nodes])
         if record["type"] == "window":
-            print(
-                f"{record['end_s']} s: {describe_period(record)}",
-                *record["violations"],
-                sep="; ",
-                flush=True,
-            )
+            windows.append(record)
+            if label is None:
+                period = f"{record['end_s']} s: {describe_period(record)}"
+                print(period, *record["violations"], sep="; ", flush=True)
         elif record["type"] == "summary":
-            for kind in ("errors", "wrong_answers"):
-                if record[kind]["count"]:
-                    print(f"{kind}: {record[kind]}")
-            print_costs(record, samples[-1 - record["window_count"]], samples[-1])
-        else:
+            machine, *spent = map(subtract_counters, samples[-1], samples[0])
+            if label is None:
+                print_costs(record, spent)
+            verdict = describe_outcome(record, windows), describe_costs(record, machine, spent)
+            print(*filter(None, [label]), *verdict)
+        elif record["type"] == "message":
+            print(line, end="", file=sys.stderr, flush=True)
+        elif label is None:
             print(line, end="", flush=True)
     return generator.wait()
 

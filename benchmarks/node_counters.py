@@ -1,0 +1,67 @@
+"""Reads what a local node and its machine have consumed."""
+
+import os
+import socket
+import time
+from collections import Counter
+from contextlib import suppress
+from pathlib import Path
+
+Counters = dict[str, float]
+BYTE_COUNTERS: dict[str, str] = {
+    "log": "log_written_bytes",
+    "flushed": "store_flushed_bytes",
+    "compacted": "store_compacted_bytes",
+}
+INFO_TIMEOUT_S = 2
+SECTOR_BYTES = 512
+
+
+def read_info(address: str) -> dict[str, str]:
+    host, port = address.rsplit(":", 1)
+    with socket.create_connection((host, int(port)), INFO_TIMEOUT_S) as connection:
+        connection.sendall(b"*1\r\n$4\r\nINFO\r\n")
+        stream = connection.makefile("rb")
+        header = stream.readline()
+        if not header.startswith(b"$"):
+            raise ConnectionError(f"{address} answered INFO with {header!r}")
+        lines = stream.read(int(header[1:])).decode().splitlines()
+    return dict(line.split(":", 1) for line in lines)
+
+
+def read_node_counters(pid: str, address: str) -> Counters:
+    """Returns bytes, and CPU microseconds."""
+    lines = Path(f"/proc/{pid}/io").read_text().splitlines()
+    fields = read_info(address) | dict(line.split(":", 1) for line in lines)
+    names = BYTE_COUNTERS | {"device": "write_bytes", "read": "read_bytes"}
+    ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+    cpu_micros = sum(map(int, ticks)) * 1e6 / os.sysconf("SC_CLK_TCK")
+    counters = {name: int(fields[field]) for name, field in names.items()} | {"cpu": cpu_micros}
+    return Counter(counters | read_thread_counters(pid))
+
+
+def read_thread_counters(pid: str) -> Counters:
+    """Returns the CPU microseconds and the context switches of the threads, summed by name."""
+    counters: Counters = Counter()
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):
+            name = (task / "comm").read_text().strip()
+            cpu_nanos, _, switch_count = map(int, (task / "schedstat").read_text().split())
+            counters[f"cpu:{name}"] += cpu_nanos / 1000
+            counters[f"switches:{name}"] += switch_count
+    return counters
+
+
+def read_machine_counters(directory: str) -> Counters:
+    """Returns the CPU ticks, and the requests and bytes of the block device of `directory`."""
+    ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
+    counters = {"seconds": time.monotonic(), "ticks": sum(ticks), "steal_ticks": ticks[7]}
+    counters["idle_ticks"] = ticks[3] + ticks[4]
+    device = os.stat(directory).st_dev
+    # tmpfs has no block device.
+    with suppress(FileNotFoundError):
+        path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+        disk = [int(field) for field in path.read_text().split()]
+        counters |= {"reads": disk[0], "read": disk[2] * SECTOR_BYTES}
+        counters |= {"writes": disk[4], "written": disk[6] * SECTOR_BYTES}
+    return Counter(counters)
