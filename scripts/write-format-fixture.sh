@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: write-format-fixture.sh BINARY ARCHIVE
 #
-# Writes the directories of a primary, its follower and a backup with BINARY, and stores them in ARCHIVE, a .tar.gz
+# Writes the directories of a primary, its two followers and a backup with BINARY, and stores them in ARCHIVE, a .tar.gz
 # for crates/waybill/tests/process/format_fixtures.rs. Run it once for each new format version. Never
 # replace the archive of a released version: it stands for the files that users have.
 set -euo pipefail
@@ -16,7 +16,7 @@ cd "$working_directory"
 send_command() { "$cli" -e -u "redis://$address" "$@"; }
 
 # Starts a node in the directory $1 at the address $2, with the further arguments. The directories
-# remember each other's address, so format_fixtures.rs lists both.
+# remember each other's address, so format_fixtures.rs lists them.
 start_node() {
     mkfifo "$1.output"
     "$waybill" serve --data-dir "$1" --listen "${@:2}" >"$1.output" &
@@ -101,10 +101,45 @@ done
 } >/dev/null
 
 "$waybill" backup --address "$address" --repository backup
+
+# With a third voter, k rises to 1.
+start_node third 127.0.2.2:7792 --follow "$primary_address" --zone west
+third_address=$address
+address=$primary_address
+until send_command INFO | tr -d '\r' | grep -cxE 'sync_followers:1|voter_change_pending:0' | grep -qx 2; do sleep 0.05; done
+
+{
+    # The checkpoint has every type, changed columns, indexes with stale entries, and both kinds of remembered replies.
+    send_command TABLE.CREATE invoices depot TEXT number INT total 'DECIMAL(2)' due TIMESTAMP \
+        paid BOOL draft TEXT REQUIRED 1 depot
+    send_command COMMIT - \
+        PUT invoices I1 6 depot AMS number 1 total 9.50 due 2027-01-10T09:00:00+01:00 paid true draft x \
+        PUT invoices I2 3 depot AMS number 2 total 10 PUT invoices I3 2 depot BER number 3
+    send_command TABLE.RENAMECOLUMN rename invoices total amount
+    send_command TABLE.DROPCOLUMN drop-column invoices draft
+    send_command INDEX.CREATE - invoices by_depot 1 depot
+    send_command INDEX.CREATE - invoices by_number 1 number UNIQUE
+    until (($(send_command INDEX.LIST | grep -cx ready) == 2)); do sleep 0.05; done
+    send_command COMMIT returning INCR invoices I1 amount 0.25 RETURN invoices I1 1 amount
+    send_command COMMIT conflicting INSERT invoices I3 1 depot AMS 2>&1 || true
+    send_command COMMIT - DELETERANGE invoices I3 I4
+    send_command DB.CHECKPOINT
+
+    # Only the log holds these: index entries of an import and of a commit, and a fill operand.
+    import_id=$(send_command IMPORT.BEGIN)
+    send_command IMPORT.PART "$import_id" 0 PUT invoices I4 2 depot AMS number 4 FILL tracking T103 1 scan_count 8
+    send_command COMMIT - IMPORT "$import_id" 1
+    lsn=$(send_command COMMIT - UPDATE invoices I2 1 depot BER)
+    for follower in "$follower_address" "$third_address"; do
+        address=$follower send_command READ MINLSN "$lsn" GET invoices I2
+    done
+} >/dev/null
+
+"$waybill" backup --address "$address" --repository backup
 send_command DB.DIGEST
 # SIGKILL prevents a checkpoint at shutdown.
 # shellcheck disable=SC2046
 kill -KILL $(jobs -p)
 wait 2>/dev/null
-tar --create --sort=name --owner=0 --group=0 --numeric-owner --exclude='spare/*' data follower backup |
+tar --create --sort=name --owner=0 --group=0 --numeric-owner --exclude='spare/*' data follower third backup |
     gzip -9 --no-name >"$archive"

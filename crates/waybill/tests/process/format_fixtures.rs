@@ -17,8 +17,10 @@ const COMMON_DIGEST: &str = "debb5402bdd501a05052cdaee0b9a8ac";
 const FORMAT_2_DIGEST: &str = "624ca16db2fb83b9bd9f32467cdedaaa";
 /// The peers that the directories of versions 2 to 4 remember. All have the same history.
 const FORMAT_2_ADDRESSES: [&str; 2] = ["127.0.2.2:7790", "127.0.2.2:7791"];
+const FORMAT_5_DIGEST: &str = "2b4b03c4c4e8178a1880c27746397cc1";
+const FORMAT_5_ADDRESSES: [&str; 3] = ["127.0.2.2:7790", "127.0.2.2:7791", "127.0.2.2:7792"];
 
-/// Returns a directory that holds `data` and `backup`, and from version 2 on `follower`.
+/// Returns a directory that holds `data` and `backup`, from version 2 on `follower`, and from 5 on `third`.
 fn extract_archive(version: u32) -> TempDir {
     let directory = TempDir::new().unwrap();
     let archive_path = format!("{FIXTURE_DIRECTORY}/format-{version}.tar.gz");
@@ -211,4 +213,70 @@ fn backup_of_format_2_gets_the_current_version_before_new_frames() {
     assert_eq!(head[..12], *b"WBBACKUP\x04\0\0\0");
     archiver.stop();
     repository.assert_restores_end_of(&primary);
+}
+
+fn assert_final_state_of_format_5(node: &Node) {
+    let mut connection = node.connect();
+    assert_contains(&connection.get_digest(), FORMAT_5_DIGEST);
+    let exchanges = [
+        (
+            "READ GET invoices I1",
+            "[depot AMS number 1 amount 9.75 due 2027-01-10T08:00:00.000000Z paid true]",
+        ),
+        (
+            "READ FIND invoices INDEX by_depot EQ 1 AMS COUNT",
+            "[[null 2]]",
+        ),
+        (
+            "READ FIND invoices INDEX by_depot EQ 1 BER COLUMNS 1 amount LIMIT 10",
+            "[[I2 64 [amount 10.00]]]",
+        ),
+        ("READ GET tracking T103", "[scan_count 0 note left"),
+        (
+            "COMMIT returning INCR invoices I1 amount 0.25 RETURN invoices I1 1 amount",
+            " 9.75]",
+        ),
+        // The row no longer exists, so only the remembered conflict refuses this.
+        (
+            "COMMIT conflicting INSERT invoices I3 1 depot AMS",
+            "CONFLICT",
+        ),
+        ("COMMIT - PUT invoices I5 2 depot AMS number 4", "by_number"),
+        ("COMMIT - PUT invoices I5 1 number 5", "depot"),
+    ];
+    for (request, expected) in exchanges {
+        assert_contains(&connection.execute(request), expected);
+    }
+}
+
+#[test]
+fn three_voters_of_format_5_elect_a_primary_without_a_seed() {
+    let _listeners = FORMAT_5_ADDRESSES.map(TcpListener::bind);
+    let mut nodes = ["data", "follower", "third"]
+        .map(|name| Node::new(extract_data_directory(5, name), "--trust-copied-directory"));
+    nodes[0].spawn();
+    let arguments = format!("--trust-copied-directory --follow {}", nodes[0].address);
+    for node in &mut nodes[1..] {
+        node.arguments.clone_from(&arguments);
+        node.spawn();
+    }
+    for node in &nodes {
+        node.wait_for_info("state", "serving");
+    }
+    let primary = (nodes.iter())
+        .find(|node| node.connect().get_info("role") == "primary")
+        .unwrap();
+    assert_final_state_of_format_5(primary);
+    assert_eq!(primary.connect().get_info_number("sync_followers"), 1);
+    (primary.connect()).execute_for_number("COMMIT - INCR invoices I2 amount 1");
+    for node in &nodes {
+        node.assert_same_data(primary);
+        assert_eq!(node.connect().get_info_number("reseed_count"), 0);
+    }
+}
+
+#[test]
+fn backup_of_format_5_restores_to_its_end_and_to_an_earlier_term() {
+    assert_final_state_of_format_5(&restore_backup(5, ""));
+    assert_common_state(&restore_backup(5, "--lsn 24"));
 }
