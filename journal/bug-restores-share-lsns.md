@@ -34,28 +34,42 @@ so that a clock which was far behind cannot use up the LSNs.
 That rounding first began at 10 minutes. Another tester (a model) showed that a clock which was one hour fast then moved a restore 12.7 days
 ahead of later ones. It begins at 26 hours, the largest difference of time zones (`clock_error_of_an_hour_is_not_rounded_to_a_jump`).
 
-## What remains, and why
+## Two restores that both run
 
-With right clocks, a restore B starts at the clock, and no history logs a frame per microsecond. So B is past every LSN that any history has issued,
-unless that LSN was ahead of the clock by more than the repository shows. Only two things put a restored database A ahead: a forced promotion, by 2^40 to 2^41, and the gap of an election, 2^24.
-An original database starts at 0, and would need 800 forced promotions to reach the clock.
+The clock orders the starts, but leaves no room: of two restores 60 s apart, the first reached the second's LSNs after 25 minutes at 40,000 commits/s. A forced promotion of the first
+(2^40 to 2^41) or an election (2^24) got there at once. This was first closed with a proof that covered only bare integers, and reopened, because carrying an identity was only
+rejected for its cost. Two changes followed.
 
-An LSN x of A that is above B's start is not accepted at once: `MINLSN` and the feed answer `TRYAGAIN`, and no row has that version. It is taken for B's own only after B has logged x itself.
-That cannot happen before the clock reaches x, unless B jumps too, and a jump over x gives `DIVERGED`. After a forced promotion the token must therefore be at least 12.7 days old, and at 40,000 commits/s B needs 318 days for 2^40 frames.
-After n elections, the two restores must be less than 17n s apart. The same holds for an LSN that A issues after B has started.
+**Cursors name their epoch.** `tail` and both clients store `LSN@EPOCH`, and the node compares that with the epoch that has logged this LSN. The first idea was `database_id`.
+That would refuse the original's cursor on its restore, although it is right up to the restored commit, and that is how a consumer continues after a disaster. The epoch's random id
+is exact in both directions, needs no new state, and also covers foreign databases and any other reuse of an LSN. A page ends with its epoch, so that one id serves
+all of its transactions and their tuple stays as it is.
 
-No rule on integers closes that. Take any LSN x that B will issue. In one world B is the only restore, and a client sends the x that B gave it: B must accept. In the other, A was restored from the same repository,
-and reached x through promotions and commits that were never archived; a client sends the x that A gave it. B has read the same repository and the same clock, and receives the same bytes.
-Recording restores in the repository would not record A's promotions, and needs write access.
+**Restores reserve their LSNs** in the repository, to which they already wrote a pin.
 
 | Option | Verdict |
 |---|---|
-| Put the epoch id into every cursor, LSN and row version | Exact, but every reply changes its type, and every program that stores or compares an LSN breaks |
-| Accept an optional epoch id | Protects only programs that send it. Those can already compare `database_id`, which each restore renews, and which both clients pin |
-| Start each restore at a random LSN | Loses the order that makes the usual case exact, and halves the remaining LSNs each time |
-| Scale the clock, so that jumps fit between two restores | 2^53 leaves a factor of 8 for 28 years; a promotion would still be ahead for 38 hours |
+| Start each restore at a random LSN | Loses the order that makes the usual case exact, and halves the remaining LSNs with each generation |
+| Scale the clock | 2^53 leaves a factor of 8 for 28 years: 25 minutes become 3 hours |
+| Reserve 2^42 each | A restore test every night would use up the LSNs in 4.5 years. With a cap, the protection would end after 8 months |
+| Reserve 1/256 to 2/256 of what remains of a lead of 2^50 over the clock (chosen) | 2^42 or more at first. Frequent restores settle where each gets about the clock's advance since the previous one, and the lead never exceeds 2^50 |
 
-`backup::promotions::later_restore_accepts_no_lsn_of_an_earlier_one_and_its_lossy_promotion` asserts the answers. It replaces an expected failure that demanded the order of the LSNs.
+The first restore from a repository still starts at the clock, so it is ordered with those of other repositories. The random length makes it improbable, but not impossible, that later
+restores of two repositories meet; before, these were ordered too. The reservation is written and then the others are listed, which needs no conditional write.
 
-**Still open.** The proof covers only a bare integer, so rejecting the epoch id is a decision on cost. No forced promotion is needed: of two restores that start 60 s apart and both run, the first reaches
-the second's LSNs after 25 minutes at 40,000 commits/s. `tail` neither prints nor accepts a `database_id`; putting it into the cursor is left to try.
+## What remains, and why
+
+A bare integer x from restore A reaches restore B, which has logged x itself. That needs an A whose range B could not see (no write access, or another copy of the repository), or an A that has
+outgrown its range.
+
+No rule closes that. Take any LSN x that B will issue. In one world B is the only restore, or A has stayed in its range, and a client sends the x that B gave it: B must accept. In the other, A has reached x
+through commits and promotions that were never archived, and a client sends the x that A gave it. B has read the same repository and the same clock, and receives the same bytes. A cannot help either: it does not
+know whether B exists. Only a request with more than the integer can differ, and every cursor that Waybill's own programs hand out now has that. Row versions and commit LSNs are integers by the documented interface.
+
+`backup::second_restores` asserts the distance of the LSNs, the refused cursors, and the accepted bare integers.
+`backup::promotions::later_restore_accepts_no_lsn_of_an_earlier_one_and_its_lossy_promotion` asserts that a range holds a forced promotion.
+
+## An LSN in an election's gap
+
+`restore --lsn` refused such an LSN with "the backup covers LSN a to b", a range that included it. No commit of that gap was acknowledged, so it now restores the commit before the gap.
+The gap of a forced promotion can hold acknowledged commits, so that stays refused, with a message that names the cause and the last kept LSN (`backup::lsn_gaps`).

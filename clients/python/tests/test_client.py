@@ -357,7 +357,7 @@ def test_feed_returns_every_kind_of_change_and_resumes_at_its_cursor(client, shi
     last_lsn = client.drop_table(counters)
 
     transactions = []
-    while feed.cursor != str(last_lsn):
+    while feed.lsn != last_lsn:
         feed = client.open_feed(feed.cursor)
         transactions += feed.read_page()
 
@@ -376,9 +376,20 @@ def test_feed_returns_every_kind_of_change_and_resumes_at_its_cursor(client, shi
 
 def test_feed_from_now_begins_when_it_is_opened(client, shipments):
     feed = client.open_feed()
-    assert feed.cursor == str(client.session_lsn)
+    assert feed.cursor.startswith(f"{client.session_lsn}@")
     lsn = client.commit(Transaction().delete(shipments, "a"))
     assert [transaction.lsn for transaction in feed.read_page(120)] == [lsn]
+
+
+def test_feed_refuses_the_cursor_of_another_history(client, shipments):
+    feed = client.open_feed(client.session_lsn)
+    lsn = client.commit(Transaction().delete(shipments, "a"))
+    feed.read_page(120)
+    position, epoch = feed.cursor.split("@")
+    assert int(position) == feed.lsn >= lsn
+    with pytest.raises(ServerError, match="another database or restore") as error:
+        client.open_feed(f"{position}@{int(epoch, 16) ^ 1:016x}").read_page(0)
+    assert error.value.code == "DIVERGED"
 
 
 def test_feed_advances_its_session(client, shipments):

@@ -52,7 +52,7 @@ def test_feed_has_the_names_of_each_commit(client, shipments):
     client.rename_column(shipments, "status", "state")
     lsn = client.drop_column(shipments, "state")
     changes = []
-    while int(feed.cursor) < lsn:
+    while feed.lsn < lsn:
         changes += [change for item in feed.read_page() for change in item.changes]
     assert changes == [
         Put(shipments.name, b"a", version, {b"status": b"sorted"}),

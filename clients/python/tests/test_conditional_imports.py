@@ -25,7 +25,7 @@ def test_fill_keeps_a_concurrent_update(client, shipments):
         lsn = batch.commit()
     assert client.get(shipments, "a").value == Shipment(7, "filled")
     changes = []
-    while int(feed.cursor) < lsn:
+    while feed.lsn < lsn:
         changes += [change for item in feed.read_page() for change in item.changes]
     [change] = changes
     assert isinstance(change, Fill)

@@ -49,7 +49,7 @@ def test_values_round_trip_through_reads_queries_and_the_feed(client, invoices):
     assert str(client.get(invoices, "a").value.total) == "0.30"
 
     changes = []
-    while int(feed.cursor) < lsn:
+    while feed.lsn < lsn:
         changes += [change for item in feed.read_page() for change in item.changes]
     put = next(change for change in changes if isinstance(change, Put))
     merge = next(change for change in changes if isinstance(change, Merge))

@@ -37,6 +37,7 @@ mod progress;
 mod repair;
 mod reporting;
 mod repository;
+mod reservations;
 mod restore;
 mod retention;
 mod session;

@@ -3,9 +3,10 @@
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use object_store::path::Path as ObjectPath;
 use waybill_engine::{CheckpointPin, STORE_DIRECTORY_NAME};
+use waybill_replication::JUMP_LENGTH;
 use waybill_store::CheckpointFile;
 use waybill_wal::{LogPosition, Lsn};
 
@@ -157,8 +158,13 @@ impl Planner {
             .await
     }
 
-    /// Plans the last commit at or below `lsn`.
+    /// Plans the last commit at or below `lsn`. Fails if a forced promotion or a restore has jumped
+    /// over `lsn`, and that is not archived: it may be an acknowledged commit of another history.
     pub async fn plan_lsn(&mut self, lsn: Lsn) -> Result<Option<RestorePlan>> {
+        // Each gap is the LSN before it and the LSN after it.
+        let log_objects = self.inventory.log_objects.iter();
+        let mut gaps = Vec::from_iter(log_objects.map(|log| (log.previous.lsn, log.first_lsn)));
+        let contains_lsn = |&(before, after): &(Lsn, Lsn)| before < lsn && lsn < after;
         // A checkpoint also covers the frames of open imports after its commit, which change no row.
         let mut candidates = self.inventory.checkpoints.clone();
         candidates.retain(|object| (object.commit_lsn..object.position_lsn).contains(&lsn));
@@ -167,18 +173,32 @@ impl Planner {
             let Some(checkpoint) = self.load_checkpoint(object).await? else {
                 continue;
             };
-            // An LSN that the checkpoint's history has jumped over may be a discarded commit.
             let epochs = checkpoint
                 .pin
                 .list_epochs(Path::new(STORE_DIRECTORY_NAME))?;
-            if !(epochs.iter()).any(|epoch| epoch.previous_lsn < lsn && lsn < epoch.first_lsn) {
-                end_lsns.push(object.position_lsn);
+            let mut epoch_gaps = (epochs.iter()).map(|epoch| (epoch.previous_lsn, epoch.first_lsn));
+            match epoch_gaps.find(contains_lsn) {
+                Some(gap) => gaps.push(gap),
+                None => end_lsns.push(object.position_lsn),
             }
         }
         let paths: Vec<_> = (end_lsns.into_iter().chain([lsn]))
             .map(|end_lsn| self.inventory.trace_path(end_lsn))
             .collect();
-        self.plan_first(paths).await
+        if let Some(plan) = self.plan_first(paths).await? {
+            return Ok(Some(plan));
+        }
+        // Of several gaps, the one that ends last belongs to the history that has survived.
+        let gaps = gaps.into_iter().filter(contains_lsn);
+        let Some((before, after)) = gaps.max_by_key(|&(_, after)| after) else {
+            return Ok(None);
+        };
+        ensure!(
+            after - before < JUMP_LENGTH,
+            "cannot restore LSN {lsn}: a forced promotion or a restore discarded it, and the history \
+             continues from LSN {before} at LSN {after}; pass --lsn {before} for the last state before that"
+        );
+        Box::pin(self.plan_lsn(before)).await
     }
 
     /// Returns the restorable ranges, oldest first. They overlap where a promotion forked the log.

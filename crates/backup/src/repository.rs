@@ -12,6 +12,7 @@
 //! pins/NAME         the checkpoints that running restores need
 //! removals/NAME     objects that a writer is about to remove
 //! offsets/NUMBER    how far the LSNs of removed objects were ahead of the clock
+//! restores/NAME     the LSNs that a restore has reserved
 //! damaged/...       objects that failed verification
 //! ```
 //!

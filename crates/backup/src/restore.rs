@@ -28,6 +28,7 @@ use crate::objects::{LogObject, Object};
 use crate::pins::RestorePin;
 use crate::planner::{Planner, RestorePlan};
 use crate::repository::Head;
+use crate::reservations::reserve_lsns;
 use crate::time_target::{find_last_commit, find_lsn_at_time};
 use crate::{Repository, convert_to_unix_us, format_unix_us, ignore_corruption, is_corruption};
 
@@ -117,7 +118,7 @@ async fn run_restore(
     // After the listing, because a backup records the offset of objects before it removes or skips them.
     let recorded_offset = repository.read_lsn_offset().await?;
     let now_us = convert_to_unix_us(SystemTime::now());
-    let jump_lsn = choose_jump_lsn(
+    let min_lsn = choose_jump_lsn(
         &planner.inventory,
         recorded_offset,
         head.position.lsn,
@@ -131,12 +132,15 @@ async fn run_restore(
     )?;
     let result = async {
         restore.download_database(&plan, head.position).await?;
+        let jump_lsn = reserve_lsns(repository, min_lsn, now_us).await?;
+        check_jump_lsn(jump_lsn)?;
         // The restore itself does not need the frames before the checkpoint.
         let commit = ignore_corruption(find_last_commit(repository, path).await)?.flatten();
-        anyhow::Ok((restore.start_new_history(jump_lsn, options).await?, commit))
+        let (commit_lsn, term) = restore.start_new_history(jump_lsn, options).await?;
+        anyhow::Ok((commit_lsn, term, jump_lsn, commit))
     };
     match result.await {
-        Ok(((commit_lsn, term), commit)) => {
+        Ok((commit_lsn, term, jump_lsn, commit)) => {
             let database_id = restore.database_id;
             primary.finish(database_id, term)?;
             Ok(RestoreReport {
@@ -156,9 +160,9 @@ async fn run_restore(
     }
 }
 
-/// Returns the first LSN of the new history, whatever the target.
+/// Returns the lowest LSN at which the new history may start, whatever the target.
 ///
-/// The backup cannot know how far the old history went, or whether it was restored before. The
+/// The backup cannot know how far the old history went, or whether a copy was restored. The
 /// clock has passed both, because it advances faster than any log. If archived LSNs were ahead of
 /// the clock, as after a lossy promotion of a restored database, their largest offset is added.
 /// `recorded_offset` is that of the objects which are not in `inventory`.
@@ -188,12 +192,17 @@ fn choose_jump_lsn(
             .saturating_sub(jump_lsn);
         jump_lsn = jump_lsn.saturating_add(distance.min(MAX_LSN).next_multiple_of(JUMP_LENGTH));
     }
+    check_jump_lsn(jump_lsn)?;
+    Ok(jump_lsn)
+}
+
+fn check_jump_lsn(jump_lsn: Lsn) -> Result<()> {
     ensure!(
         jump_lsn <= MAX_LSN - JUMP_LENGTH,
         "the restored database would continue at LSN {jump_lsn}, too close to the limit of \
          {MAX_LSN}; check this machine's clock"
     );
-    Ok(jump_lsn)
+    Ok(())
 }
 
 async fn plan_restore(

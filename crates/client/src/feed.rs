@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use tokio::time::Instant;
+use waybill_protocol::split_epoch_id;
 
 use crate::decoder::Decoder;
 use crate::router::{NodeIndex, ReadPolicy};
@@ -171,6 +172,7 @@ impl Client {
         let known_lsn = self.get_router().get_highest_lsn();
         let (end_lsn, _) = feed.fetch_end_lsn().await?;
         feed.cursor = end_lsn.max(known_lsn.unwrap_or(0)).to_string();
+        feed.resolve_epoch().await?;
         Ok(feed)
     }
 }
@@ -199,9 +201,23 @@ impl ChangeFeed {
         self
     }
 
-    /// Returns the position after the last page. Store it together with the effects of that page.
+    /// Returns the position after the last page. Store it together with the effects of that page. It
+    /// names the epoch of its LSN, so a database that lacks the preceding commits refuses it.
     pub fn get_cursor(&self) -> &str {
         &self.cursor
+    }
+
+    /// Returns the LSN through which the feed has delivered all commits, or `None` inside a
+    /// transaction and before `NOW` is resolved.
+    pub fn get_lsn(&self) -> Option<Lsn> {
+        split_epoch_id(&self.cursor)?.0.parse().ok()
+    }
+
+    /// Adds the epoch to a cursor that is only an LSN, without reading a page.
+    pub async fn resolve_epoch(&mut self) -> Result<()> {
+        let (policy, options) = (ReadPolicy::default(), Command::default());
+        self.cursor = self.request_page(policy, &options, 0).await?.0;
+        Ok(())
     }
 
     /// Returns the next transactions. If there are none, waits for up to `timeout`, and at most for
@@ -235,7 +251,9 @@ impl ChangeFeed {
                 needs_current_node,
                 ..ReadPolicy::default()
             };
-            let (cursor, page, _) = self.request_page(policy, &self.options).await?;
+            let (cursor, page, _) = self
+                .request_page(policy, &self.options, CHANGE_LIMIT)
+                .await?;
             let lsn = parse_cursor_lsn(&cursor)?;
             if page.transaction_count > 0 && lsn > self.client.get_session_lsn() {
                 self.client.observe_lsn(lsn);
@@ -266,7 +284,9 @@ impl ChangeFeed {
             needs_current_node: true,
             ..ReadPolicy::default()
         };
-        let (cursor, page, node) = self.request_page(policy, &Command::default()).await?;
+        let (cursor, page, node) = self
+            .request_page(policy, &Command::default(), CHANGE_LIMIT)
+            .await?;
         let lsn = match page.decode_transactions().next() {
             Some(first) => first?.lsn.saturating_sub(1),
             None => parse_cursor_lsn(&cursor)?,
@@ -279,10 +299,11 @@ impl ChangeFeed {
         &self,
         policy: ReadPolicy,
         options: &Command,
+        change_limit: u32,
     ) -> Result<(String, FeedPage, NodeIndex)> {
         let mut command = Command::new("FEED.READ").keep_reply_encoded();
         command.add(&self.cursor).append(options);
-        command.add("LIMIT").add_integer(CHANGE_LIMIT);
+        command.add("EPOCH").add("LIMIT").add_integer(change_limit);
         command
             .add("WAIT")
             .add_integer(policy.wait_timeout.as_millis());
@@ -298,7 +319,10 @@ impl ChangeFeed {
 
 /// Returns the LSN of the commit at or inside which `cursor` is.
 fn parse_cursor_lsn(cursor: &str) -> Result<Lsn> {
-    let lsn = cursor.split('-').next().and_then(|text| text.parse().ok());
+    let lsn = cursor
+        .split(['-', '@'])
+        .next()
+        .and_then(|text| text.parse().ok());
     lsn.ok_or_else(|| Error::Protocol(format!("invalid feed cursor {cursor:?}")))
 }
 

@@ -121,6 +121,11 @@ pub trait FeedSink {
     fn selects_table(&self, _table: &Table) -> bool {
         true
     }
+
+    /// Returns the LSN at which the page ends at the latest. It is not below that of the cursor.
+    fn get_last_lsn(&self) -> Lsn {
+        Lsn::MAX
+    }
 }
 
 impl Database {
@@ -143,9 +148,9 @@ impl Database {
         let mut reader = PageReader {
             database: self,
             tables: FeedTables::new(&catalog),
+            applied_lsn: applied_lsn.min(sink.get_last_lsn()),
             sink,
             start: cursor,
-            applied_lsn,
             scanned_bytes: 0,
         };
         reader.read_commits()

@@ -37,8 +37,8 @@ impl FeedCursor {
         }
     }
 
-    fn parse(text: &[u8]) -> Option<Self> {
-        let numbers = str::from_utf8(text).ok()?.splitn(4, '-');
+    fn parse(text: &str) -> Option<Self> {
+        let numbers = text.splitn(4, '-');
         let numbers: Option<Vec<u64>> = numbers.map(|number| number.parse().ok()).collect();
         match numbers?[..] {
             [lsn] => Some(Self::After(lsn)),
@@ -62,6 +62,27 @@ impl fmt::Display for FeedCursor {
                 offset,
             } => write!(formatter, "{commit_lsn}-{frame_lsn}-{offset}"),
         }
+    }
+}
+
+/// Splits `POSITION@EPOCH` into the position and the id of the epoch that has logged its LSN. A text
+/// without `@` has no epoch. Returns `None` if the id is malformed.
+pub fn split_epoch_id(cursor: &str) -> Option<(&str, Option<u64>)> {
+    let Some((position, digits)) = cursor.split_once('@') else {
+        return Some((cursor, None));
+    };
+    let is_valid = digits.len() == 16 && digits.bytes().all(|byte| byte.is_ascii_hexdigit());
+    let id = u64::from_str_radix(digits, 16).ok().filter(|_| is_valid)?;
+    Some((position, Some(id)))
+}
+
+/// Displays what [`split_epoch_id`] removes from a cursor.
+#[derive(Clone, Copy, Debug)]
+pub struct EpochSuffix(pub Option<u64>);
+
+impl fmt::Display for EpochSuffix {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.map_or(Ok(()), |id| write!(formatter, "@{id:016x}"))
     }
 }
 
@@ -105,7 +126,11 @@ impl FeedFilter {
 pub struct FeedRequest {
     /// Where the page starts. `None` stands for `NOW`.
     pub cursor: Option<FeedCursor>,
-    /// The number of changes after which the page ends.
+    /// The epoch that must have logged the LSN of `cursor`.
+    pub epoch_id: Option<u64>,
+    /// Whether the next cursor names its epoch, which then is that of the whole page.
+    pub includes_epoch: bool,
+    /// The number of changes after which the page ends. 0 needs `includes_epoch`.
     pub change_limit: u32,
     /// How long to wait for a commit if there is none after the cursor.
     pub wait_timeout: Duration,
@@ -119,6 +144,8 @@ impl Arguments<'_> {
     pub(crate) fn take_feed_request(&mut self) -> Result<FeedRequest, Error> {
         let mut request = FeedRequest {
             cursor: None,
+            epoch_id: None,
+            includes_epoch: false,
             change_limit: DEFAULT_CHANGE_LIMIT,
             wait_timeout: Duration::ZERO,
             filter: FeedFilter::default(),
@@ -126,19 +153,22 @@ impl Arguments<'_> {
         };
         if !self.take_if_keyword("NOW") {
             let text = self.take_bytes("cursor")?;
-            request.cursor = Some(FeedCursor::parse(text).ok_or_else(|| {
+            let parse = || {
+                let (position, epoch_id) = split_epoch_id(str::from_utf8(text).ok()?)?;
+                Some((Some(FeedCursor::parse(position)?), epoch_id))
+            };
+            (request.cursor, request.epoch_id) = parse().ok_or_else(|| {
                 Error::invalid(format_args!(
                     "cursor must be NOW, an LSN or the cursor of a reply, got {}",
                     Quoted(text)
                 ))
-            })?);
+            })?;
         }
         loop {
             if self.take_if_keyword("LIMIT") {
                 request.change_limit = self.take_number("LIMIT")?;
-                if request.change_limit == 0 {
-                    return Err(Error::invalid("LIMIT is 0, expected at least 1"));
-                }
+            } else if self.take_if_keyword("EPOCH") {
+                request.includes_epoch = true;
             } else if self.take_if_keyword("WAIT") {
                 let wait_ms: u32 = self.take_number("WAIT")?;
                 request.wait_timeout = Duration::from_millis(wait_ms.into()).min(MAX_WAIT_TIMEOUT);
@@ -162,7 +192,10 @@ impl Arguments<'_> {
             } else if self.take_if_keyword("TYPES") {
                 request.includes_types = true;
             } else if !self.take_if_keyword("PARTIAL") {
-                return Ok(request);
+                return match request.change_limit > 0 || request.includes_epoch {
+                    true => Ok(request),
+                    false => Err(Error::invalid("LIMIT is 0, expected at least 1")),
+                };
             }
         }
     }

@@ -24,7 +24,7 @@ pub use command::{Command, CommandKind, Credentials, Hello};
 pub use duration::parse_duration;
 pub use error::{Error, ErrorCode, Quoted};
 pub use expiry::ExpiryBound;
-pub use feed::{FeedCursor, FeedFilter, FeedRequest};
+pub use feed::{EpochSuffix, FeedCursor, FeedFilter, FeedRequest, split_epoch_id};
 pub use find::Find;
 pub use index::IndexDefinition;
 pub use operation::{

@@ -217,7 +217,10 @@ class ChangeFeed:
 
     def __init__(self, session: Session, cursor: int | str, tables: list[Selection] | None) -> None:
         self.cursor = str(cursor)
-        """The position after the last page. Store it together with the effects of that page."""
+        """The position after the last page. Store it together with the effects of that page.
+
+        It names the epoch of its LSN, so a database that lacks the preceding commits refuses it.
+        """
         self._session = session
         self._router = session.router
         if tables is not None and (isinstance(tables, str | tuple) or not tables):
@@ -227,9 +230,17 @@ class ChangeFeed:
         self._filter: list[bytes] = []
         if self.cursor.upper() == "NOW":
             # Each attempt of a later request would resolve it anew, and skip the commits between.
-            end_cursor, replies = self._request_page(ReadPolicy(needs_current_node=True))
-            self.cursor = str(max(session.lsn, replies[-1][0] if replies else int(end_cursor)))
+            self.cursor = self._request_page(ReadPolicy(needs_current_node=True), 0)[0].decode()
+            if self.lsn < session.lsn:
+                self.cursor = str(session.lsn)
+                self.cursor = self._request_page(ReadPolicy(), 0)[0].decode()
         self._filter = [word for entry in tables or [] for word in _encode_selection(entry)]
+
+    @property
+    def lsn(self) -> int:
+        """The LSN through which the feed has delivered all commits completely."""
+        lsn, *position_in_transaction = self.cursor.partition("@")[0].split("-")
+        return int(lsn) - bool(position_in_transaction)
 
     def read_page(self, timeout: float = 5.0) -> list[FeedTransaction]:
         """Returns the next transactions. If there are none, waits for up to `timeout` seconds.
@@ -253,7 +264,8 @@ class ChangeFeed:
                 return transactions
             needs_current_node = True
 
-    def _request_page(self, policy: ReadPolicy) -> Any:
-        options = (b"LIMIT", b"%d" % CHANGE_LIMIT, b"WAIT", b"%d" % (policy.wait_timeout * 1000))
+    def _request_page(self, policy: ReadPolicy, change_limit: int = CHANGE_LIMIT) -> Any:
+        wait_ms = policy.wait_timeout * 1000
+        options = (b"EPOCH", b"LIMIT", b"%d" % change_limit, b"WAIT", b"%d" % wait_ms)
         request = encode_command((b"FEED.READ", self.cursor.encode(), *self._filter, *options))
         return self._router.execute_read(request, policy)[0]

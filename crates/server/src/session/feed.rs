@@ -8,6 +8,7 @@ use tokio::time::{Instant, timeout_at};
 use waybill_engine::{Change, FeedSink, Table, decode_patch};
 use waybill_protocol::{FeedCursor, FeedRequest, ProtocolVersion, ReplyWriter, UnsizedArray};
 
+use super::feed_epochs::{check_epoch, find_page_end, get_epoch_suffix};
 use super::{Failure, Session};
 use crate::budget::SMALL_BUFFER_BYTES;
 use crate::io_threads::spawn_blocking;
@@ -19,6 +20,7 @@ const MAX_PAGE_BYTES: usize = 1 << 20;
 impl Session<'_> {
     pub(super) async fn read_feed(&mut self, request: FeedRequest) -> Result<(), Failure> {
         let deadline = Instant::now() + request.wait_timeout;
+        let mut epoch_id = request.epoch_id;
         let (mut cursor, request) = (request.cursor, Arc::new(request));
         loop {
             let database = self.get_database().await?;
@@ -45,24 +47,49 @@ impl Session<'_> {
             };
             let version = self.transport.replies.version;
             let mut page = Page::new(version, request.clone(), start, max_length);
+            let mut read_start = start;
+            if request.change_limit == 0 {
+                (read_start, page.last_lsn) = (FeedCursor::After(start.get_lsn()), start.get_lsn());
+            } else if request.includes_epoch {
+                page.last_lsn = find_page_end(&database, start);
+            }
             let source = database.clone();
             let task = spawn_blocking(move || {
-                let result = source.read_feed(start, &mut page);
+                let result = source.read_feed(read_start, &mut page);
                 result.map(|end| (page, end, permit))
             });
             let result = self.wait_on_database(&database, task).await?;
+            // After the read, because the node can reach the cursor at any time.
+            if let Some(epoch_id) = epoch_id {
+                check_epoch(&database, start.get_lsn(), epoch_id)?;
+            }
             let (page, end, _permit) = result.map_err(io::Error::from)??;
+            let end = if request.change_limit == 0 {
+                start
+            } else {
+                end
+            };
+            let suffix = get_epoch_suffix(&database, end.get_lsn());
             let mut reservation = self.transport.replies.create_reservation();
             reservation.reserve_reply(page.output.len())?;
-            if page.transaction_count > 0 || Instant::now() >= deadline {
+            let ends_with_epoch = end == FeedCursor::After(page.last_lsn)
+                && get_epoch_suffix(&database, database.get_applied_lsn()).0 != suffix.0;
+            if page.transaction_count > 0
+                || request.change_limit == 0
+                || (Instant::now() >= deadline && !ends_with_epoch)
+            {
+                let end = match request.includes_epoch {
+                    true => format!("{end}{suffix}"),
+                    false => end.to_string(),
+                };
                 let mut writer = self.get_writer();
                 writer.begin_array(2);
-                writer.write_bytes(end.to_string().as_bytes());
+                writer.write_bytes(end.as_bytes());
                 writer.begin_array(page.transaction_count);
                 writer.write_encoded(&page.output);
                 return Ok(());
             }
-            cursor = Some(end);
+            (cursor, epoch_id) = (Some(end), suffix.0);
         }
     }
 }
@@ -74,6 +101,7 @@ struct Page {
     transaction_count: usize,
     remaining_change_count: u32,
     max_length: usize,
+    last_lsn: u64,
     /// The changes of the current transaction, and their number.
     changes: Option<(UnsizedArray, usize)>,
     request: Arc<FeedRequest>,
@@ -98,6 +126,7 @@ impl Page {
             transaction_count: 0,
             remaining_change_count: request.change_limit,
             max_length,
+            last_lsn: u64::MAX,
             changes: None,
             request,
             transaction_offset: 0,
@@ -309,6 +338,10 @@ impl FeedSink for Page {
 
     fn is_full(&self) -> bool {
         self.remaining_change_count == 0 || self.output.len() >= self.max_length
+    }
+
+    fn get_last_lsn(&self) -> u64 {
+        self.last_lsn
     }
 
     fn selects_table(&self, table: &Table) -> bool {

@@ -8,6 +8,7 @@ mod authentication;
 mod cluster;
 mod compatibility;
 mod feed;
+mod feed_epochs;
 mod indexes;
 mod pinned_views;
 mod reads;

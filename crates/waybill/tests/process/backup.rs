@@ -5,11 +5,13 @@ mod clock_steps;
 mod costs;
 mod credentials;
 mod failures;
+mod lsn_gaps;
 mod outside_changes;
 mod overlaps;
 mod promotions;
 mod resumed_restores;
 mod retention;
+mod second_restores;
 mod sources;
 
 use std::fs;

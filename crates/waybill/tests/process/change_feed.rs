@@ -267,6 +267,34 @@ fn reports_truncated_log() {
     );
 }
 
+/// Returns the cursor, with its epoch, that follows the commit at `lsn`.
+pub fn resolve_cursor(node: &Node, lsn: u64) -> String {
+    let (cursor, page) = read_page(&mut node.connect(), &format!("{lsn} EPOCH LIMIT 0"));
+    assert!(cursor.starts_with(&format!("{lsn}@")) && page == "[]]");
+    cursor
+}
+
+#[test]
+fn page_with_epoch_ends_with_its_epoch_and_tail_resumes_after_each() {
+    let mut primary = Node::create_primary("");
+    let mut lsns = Vec::new();
+    for has_commit in [true, false, true, true] {
+        let mut connection = primary.connect();
+        lsns.extend(has_commit.then(|| connection.execute_for_number("COMMIT - PUT t a 0")));
+        primary.kill();
+        primary.start();
+    }
+    let cursors = Vec::from_iter(lsns.iter().map(|&lsn| resolve_cursor(&primary, lsn)));
+    for (cursor, next_lsn) in cursors.iter().zip(&lsns[1..]) {
+        let (_, page) = read_page(&mut primary.connect(), &format!("{cursor} EPOCH"));
+        assert!(page.starts_with(&format!("[[{next_lsn} ")), "{page}");
+        assert_eq!(page.matches("put").count(), 1, "{page}");
+    }
+    let output = run_on_nodes("tail --once --after 0", &primary.address).expect_status(0);
+    let lines = output.parse_json_lines();
+    assert!(lines[1..].iter().map(|line| &line["cursor"]).eq(&cursors));
+}
+
 #[test]
 fn invalid_cursors_leave_node_serving() {
     let primary = Node::create_primary("");
@@ -284,6 +312,9 @@ fn invalid_cursors_leave_node_serving() {
         "2-9-0",
         "3-3-0",
         "1 LIMIT 0",
+        "1@",
+        "1@12",
+        "@0123456789abcdef",
     ] {
         assert_contains(&connection.execute(&format!("FEED.READ {cursor}")), "ERR ");
     }
@@ -329,7 +360,7 @@ fn tail_prints_json_lines_and_follows_new_commits() {
     let expected = json!({
         "lsn": lsn, "time": lines[1]["time"], "id": "scan-1", "table": "t", "change": "put",
         "key": "a", "version": lsn, "columns": {"n": 7, "s": "\\x"},
-        "cursor": lsn.to_string(), "is_complete": true,
+        "cursor": resolve_cursor(&primary, lsn), "is_complete": true,
     });
     assert_eq!(lines[1], expected);
 
@@ -592,7 +623,8 @@ fn tail_takes_its_start_from_a_current_node_whatever_the_clocks_say() {
     let addresses = format!("{},{}", follower.address, primary.address);
     let output = run_on_nodes("tail --once --no-discovery", &addresses).expect_status(0);
 
-    assert_contains(&output.stderr, &format!("started at cursor {lsn}\n"));
+    let cursor = resolve_cursor(&primary, lsn);
+    assert_contains(&output.stderr, &format!("started at cursor {cursor}\n"));
     assert_eq!(output.stdout, "");
 }
 
@@ -609,7 +641,8 @@ fn tail_prints_every_commit_after_its_reported_start() {
     let report = std::thread::spawn(|| BufReader::new(errors).lines().next());
     wait_until("tail has reported its start", || report.is_finished());
     let report = report.join().unwrap().unwrap().unwrap();
-    assert_eq!(report, format!("started at cursor {first_lsn}"));
+    let cursor = resolve_cursor(&primary, first_lsn);
+    assert_eq!(report, format!("started at cursor {cursor}"));
     let second_lsn = connection.execute_for_number("COMMIT - PUT t b 0");
     let line = BufReader::new(tail.take_stdout().unwrap()).lines().next();
     assert_contains(&line.unwrap().unwrap(), &format!("{{\"lsn\":{second_lsn},"));
@@ -625,12 +658,13 @@ fn tail_reports_its_position_although_its_table_is_idle() {
 
     let output = run_on_nodes(&command, &primary.address).expect_status(0);
     assert_eq!(output.stdout, "");
-    assert_contains(&output.stderr, &format!("stopped at cursor {lsn}\n"));
+    let cursor = resolve_cursor(&primary, lsn);
+    assert_contains(&output.stderr, &format!("stopped at cursor {cursor}\n"));
 
     let output = run_on_nodes(&format!("{command} --cursor-lines"), &primary.address);
     assert_eq!(
         output.parse_json_lines(),
-        [json!({"cursor": lsn.to_string(), "is_complete": true})]
+        [json!({"cursor": cursor, "is_complete": true})]
     );
 }
 

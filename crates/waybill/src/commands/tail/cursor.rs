@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
+use waybill_protocol::{EpochSuffix, split_epoch_id};
 use xxhash_rust::xxh3::xxh3_64;
 
 const ALL_CHANGES: u64 = u64::MAX;
@@ -17,12 +18,15 @@ pub fn get_selection_id(tables: &[String]) -> SelectionId {
 }
 
 /// The position after a transaction, written `LSN`, or after its first changes, written `LSN:COUNT`
-/// or `LSN:COUNT:SELECTION`. Every node decodes the same changes in the same order, so it is valid on all.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// or `LSN:COUNT:SELECTION`, each followed by `@EPOCH`. Every node decodes the same changes in the
+/// same order, so it is valid on all.
+#[derive(Clone, Copy, Debug)]
 pub struct Cursor {
     pub lsn: u64,
     change_count: u64,
     selection_id: SelectionId,
+    /// The epoch that has logged `lsn`. A bare LSN has none.
+    epoch_id: Option<u64>,
 }
 
 impl Cursor {
@@ -35,7 +39,21 @@ impl Cursor {
             lsn,
             change_count,
             selection_id,
+            epoch_id: None,
         }
+    }
+
+    pub fn with_epoch(self, epoch_id: Option<u64>) -> Self {
+        Self { epoch_id, ..self }
+    }
+
+    pub fn is_after(self, other: Self) -> bool {
+        (self.lsn, self.change_count) > (other.lsn, other.change_count)
+    }
+
+    /// Returns the cursor of `FEED.READ` that follows the transaction of this position.
+    pub fn format_transaction_end(self) -> String {
+        format!("{}{}", self.lsn, EpochSuffix(self.epoch_id))
     }
 
     /// Returns the changes that it counts, unless it is between two transactions.
@@ -54,6 +72,7 @@ impl FromStr for Cursor {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let parse = || {
+            let (text, epoch_id) = split_epoch_id(text)?;
             let mut numbers = text.splitn(3, ':').map(|digits| digits.parse::<u64>().ok());
             let (lsn, count) = (
                 numbers.next()??,
@@ -63,7 +82,7 @@ impl FromStr for Cursor {
                 Some(number) => Some(number?.try_into().ok()?),
                 None => None,
             };
-            Some(Self::inside_transaction(lsn, count, selection_id))
+            Some(Self::inside_transaction(lsn, count, selection_id).with_epoch(epoch_id))
         };
         parse().ok_or("expected an LSN or a line's cursor")
     }
@@ -71,10 +90,11 @@ impl FromStr for Cursor {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let (lsn, epoch) = (self.lsn, EpochSuffix(self.epoch_id));
         match (self.change_count, self.selection_id) {
-            (ALL_CHANGES, _) => write!(formatter, "{}", self.lsn),
-            (count, None) => write!(formatter, "{}:{count}", self.lsn),
-            (count, Some(id)) => write!(formatter, "{}:{count}:{id}", self.lsn),
+            (ALL_CHANGES, _) => write!(formatter, "{lsn}{epoch}"),
+            (count, None) => write!(formatter, "{lsn}:{count}{epoch}"),
+            (count, Some(id)) => write!(formatter, "{lsn}:{count}:{id}{epoch}"),
         }
     }
 }

@@ -64,14 +64,16 @@ impl<'a, W: Write> LineWriter<'a, W> {
         self.end_cursor
     }
 
-    /// Records that the feed has delivered all selected changes through `lsn`.
-    pub fn advance_end_cursor(&mut self, lsn: u64) {
-        self.end_cursor = self.end_cursor.max(Cursor::after_transaction(lsn));
+    /// Records that the feed has delivered all selected changes through `cursor`.
+    pub fn advance_end_cursor(&mut self, cursor: Cursor) {
+        if cursor.is_after(self.end_cursor) {
+            self.end_cursor = cursor;
+        }
     }
 
     /// Writes a line without a change, if unselected transactions follow the last line.
     pub fn write_cursor_line(&mut self) -> io::Result<()> {
-        if self.end_cursor > self.printed_cursor {
+        if self.end_cursor.is_after(self.printed_cursor) {
             self.printed_cursor = self.end_cursor;
             let line = format!(r#"{{"cursor":"{}","is_complete":true}}"#, self.end_cursor);
             self.output.write_all((line + "\n").as_bytes())?;
@@ -83,8 +85,12 @@ impl<'a, W: Write> LineWriter<'a, W> {
         self.output.flush()
     }
 
-    /// Writes a transaction, or the next part of one.
-    pub fn write_transaction(&mut self, transaction: &FeedTransaction) -> Result<()> {
+    /// Writes a transaction, or the next part of one, that the epoch `epoch_id` has logged.
+    pub fn write_transaction(
+        &mut self,
+        transaction: &FeedTransaction,
+        epoch_id: Option<u64>,
+    ) -> Result<()> {
         let lsn = transaction.lsn;
         self.line_prefix.clear();
         for change in &transaction.changes {
@@ -94,11 +100,12 @@ impl<'a, W: Write> LineWriter<'a, W> {
                 continue;
             }
             self.change_count += 1;
-            let cursor = Cursor::inside_transaction(lsn, self.change_count, self.selection_id);
+            let cursor = Cursor::inside_transaction(lsn, self.change_count, self.selection_id)
+                .with_epoch(epoch_id);
             let table = change.get_table();
             let is_selected =
                 self.tables.is_empty() || self.tables.iter().any(|name| name == table);
-            if !is_selected || cursor <= self.start {
+            if !is_selected || !cursor.is_after(self.start) {
                 continue;
             }
             if let Some(previous_cursor) = self.pending_cursor.replace(cursor) {
@@ -119,9 +126,10 @@ impl<'a, W: Write> LineWriter<'a, W> {
         self.is_between_transactions = transaction.is_complete;
         if transaction.is_complete {
             self.change_count = 0;
-            self.advance_end_cursor(lsn);
+            let cursor = Cursor::after_transaction(lsn).with_epoch(epoch_id);
+            self.advance_end_cursor(cursor);
             if self.pending_cursor.take().is_some() {
-                self.write_pending_line(Cursor::after_transaction(lsn), true)?;
+                self.write_pending_line(cursor, true)?;
             }
         }
         Ok(())

@@ -11,6 +11,7 @@ use anyhow::{Result, bail, ensure};
 use clap::Args;
 use tokio::sync::{mpsc, oneshot, watch};
 use waybill_client::{ChangeFeed, ErrorCode, FeedPage, Query, Snapshot};
+use waybill_protocol::split_epoch_id;
 use waybill_transfer::ignore_memory_refusal;
 
 use self::cursor::{Cursor, get_selection_id};
@@ -91,15 +92,20 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
          those, or --after {} to print that transaction from its start",
         start.get_feed_lsn()
     );
-    let open_feed = |lsn| {
+    let open_feed = |cursor: String| {
         let tables = options.tables.iter().filter(|_| selection_id.is_some());
-        tables.fold(client.open_feed(lsn).with_types(), |feed, table| {
+        tables.fold(client.open_feed(cursor).with_types(), |feed, table| {
             feed.with_table(table)
         })
     };
 
     // The feed would start before a cursor's transaction, and miss that a promotion discarded it.
-    let mut probe = open_feed(start.lsn);
+    let mut probe = open_feed(start.format_transaction_end());
+    tokio::select! {
+        result = probe.resolve_epoch() => result?,
+        _ = stop.wait_for(|&is_stopping| is_stopping) => return Ok(()),
+    };
+    let start = start.with_epoch(get_epoch_id(&probe));
     loop {
         let result = tokio::select! {
             result = probe.read_page(Duration::ZERO) => result,
@@ -112,7 +118,7 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
     if options.after.is_none() {
         writeln!(io::stderr(), "started at cursor {start}")?;
     }
-    let feed = open_feed(start.get_feed_lsn());
+    let feed = open_feed(start.get_feed_lsn().to_string());
     let (page_sender, pages) = mpsc::channel(QUEUE_CAPACITY);
     let last_lsn = options.once.then_some(newest_lsn);
     let fetcher = tokio::spawn(fetch_pages(feed, last_lsn, page_sender));
@@ -161,6 +167,18 @@ async fn check_tables(snapshot: &Snapshot, options: &Options) -> Result<()> {
     Ok(())
 }
 
+fn get_epoch_id(feed: &ChangeFeed) -> Option<u64> {
+    split_epoch_id(feed.get_cursor())?.1
+}
+
+struct FetchedPage {
+    page: FeedPage,
+    /// The LSN at which it ends, unless that is inside a transaction.
+    end_lsn: Option<u64>,
+    /// The epoch of its end and of all its transactions.
+    epoch_id: Option<u64>,
+}
+
 /// Why printing has ended.
 enum Outcome {
     Stopped,
@@ -168,7 +186,7 @@ enum Outcome {
 }
 
 async fn print_pages(
-    mut pages: mpsc::Receiver<(FeedPage, Option<u64>)>,
+    mut pages: mpsc::Receiver<FetchedPage>,
     writer: &mut LineWriter<'_, impl Write>,
     options: &Options,
     last_lsn: Option<u64>,
@@ -182,7 +200,12 @@ async fn print_pages(
             _ = stop.wait_for(|&is_stopping| is_stopping), if can_stop => return Ok(Outcome::Stopped),
             page = pages.recv() => page,
         };
-        let Some((page, end_lsn)) = page else {
+        let Some(FetchedPage {
+            page,
+            end_lsn,
+            epoch_id,
+        }) = page
+        else {
             return Ok(Outcome::PagesEnded);
         };
         for transaction in page.decode_transactions() {
@@ -191,14 +214,14 @@ async fn print_pages(
             if last_lsn.is_some_and(|last_lsn| transaction.lsn > last_lsn) {
                 return Ok(Outcome::Stopped);
             }
-            writer.write_transaction(&transaction)?;
+            writer.write_transaction(&transaction, epoch_id)?;
             if transaction.is_complete && *stop.borrow() {
                 return Ok(Outcome::Stopped);
             }
         }
         if let Some(lsn) = end_lsn.filter(|&lsn| lsn >= writer.get_end_cursor().lsn) {
             check_resumed_commit(writer.get_end_cursor(), None)?;
-            writer.advance_end_cursor(last_lsn.map_or(lsn, |last_lsn| lsn.min(last_lsn)));
+            writer.advance_end_cursor(Cursor::after_transaction(lsn).with_epoch(epoch_id));
         }
         if options.cursor_lines && cursor_line_time.elapsed() >= CURSOR_LINE_INTERVAL {
             writer.write_cursor_line()?;
@@ -217,21 +240,25 @@ fn check_resumed_commit(cursor: Cursor, next_lsn: Option<u64>) -> Result<()> {
     Ok(())
 }
 
-/// Sends the pages of `feed` through the commit at `last_lsn`, or without end if that is `None`. Each
-/// has the LSN at which it ends, unless that is inside a transaction.
+/// Sends the pages of `feed` through the commit at `last_lsn`, or without end if that is `None`.
 async fn fetch_pages(
     mut feed: ChangeFeed,
     last_lsn: Option<u64>,
-    page_sender: mpsc::Sender<(FeedPage, Option<u64>)>,
+    page_sender: mpsc::Sender<FetchedPage>,
 ) -> Result<()> {
     let timeout = last_lsn.map_or(WAIT_TIMEOUT, |_| CATCH_UP_TIMEOUT);
     loop {
         let Some(page) = ignore_memory_refusal(feed.read_encoded_page(timeout).await)? else {
             continue;
         };
-        // The feed's cursor inside a transaction is not a number.
-        let end_lsn = feed.get_cursor().parse::<u64>().ok();
-        page_sender.send((page, end_lsn)).await?;
+        let (end_lsn, epoch_id) = (feed.get_lsn(), get_epoch_id(&feed));
+        page_sender
+            .send(FetchedPage {
+                page,
+                end_lsn,
+                epoch_id,
+            })
+            .await?;
         if let (Some(last_lsn), Some(lsn)) = (last_lsn, end_lsn)
             && lsn >= last_lsn
         {

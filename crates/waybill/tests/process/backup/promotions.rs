@@ -147,11 +147,11 @@ fn later_restore_accepts_no_lsn_of_an_earlier_one_and_its_lossy_promotion() {
         connection.get_info("database_id"),
         follower.connect().get_info("database_id")
     );
-    // The promotion is not archived, so the later restore cannot pass its LSNs.
-    for (lsn, code) in [(restored_lsn, "DIVERGED"), (promoted_lsn, "TRYAGAIN")] {
+    // The promotion is not archived, but it has stayed within the LSNs that its restore had reserved.
+    for lsn in [restored_lsn, promoted_lsn] {
         for (command, code) in [
-            (format!("READ MINLSN {lsn} TIMEOUT 0 GET t k"), code),
-            (format!("FEED.READ {lsn} PARTIAL"), code),
+            (format!("READ MINLSN {lsn} TIMEOUT 0 GET t k"), "DIVERGED"),
+            (format!("FEED.READ {lsn} PARTIAL"), "DIVERGED"),
             (format!("COMMIT - CHECK t k {lsn} DELETE t k"), "CONFLICT"),
         ] {
             let reply = connection.execute(&command);
