@@ -22,14 +22,15 @@ Decoding each block, encoding it again and comparing was rejected: it would tie 
 
 A table file does not interpret its values, so a forged row or operand in a valid block still aborted the node. We first believed that a check must make the folding of operands fallible on every read path.
 
-**Fix.** The validation of a block also passes each value to a validator, which the engine builds from the catalog of the checkpoint. It checks the encoding, the order, indexes and types of the columns,
+**Fix.** Each value that is decoded goes to a validator, which the engine builds from the catalog of the checkpoint. It checks the encoding, the order, indexes and types of the columns,
 and the trailer. Nothing after it needs to fail. Every file from a backup, a seed or an earlier process is opened with that checkpoint.
 
 **Tests.** `forged_rows` in the engine, and `row_validator::tests::accepted_operands_fold_into_accepted_values`.
 
-**Cost.** An uncached read of such a file decompresses and decodes every row of its block. Such reads [became 40% slower](cost-of-fixes.md#reads-that-miss-the-caches) with all fixes together.
+**Cost.** At first, an uncached read of such a file decompressed and decoded every row of its block, and such reads [became 40% slower](cost-of-fixes.md#reads-that-miss-the-caches).
+Now [only the decoded values are validated](value-validation.md).
 
-**Limits.** A restore or a seed accepts the file, and the first read or scrub of the block reports it. The files that a process has written itself are trusted until it restarts:
+**Limits.** A restore or a seed accepts the file, and the first read of the row or the scrub reports it. The files that a process has written itself are trusted until it restarts:
 whoever can change them can also kill it.
 
 ## Forged rows of commit ids
@@ -41,5 +42,3 @@ whoever can change them can also kill it.
 **Fix.** These tables have validators too, and the start checks the keys that list the generations. All four are reported as corruption.
 
 **Tests.** `commit_ids::tests::forged_*` in the engine.
-
-**Cost.** An uncached read of such a file from before the start visits every row of its block. This was not measured.

@@ -117,8 +117,7 @@ impl<'a> Cursor<'a> {
         if self.record_index >= group.len() {
             return self.advance_to_adjacent_group();
         }
-        self.decode_entry(group[later_index].get_shared_length());
-        Ok(())
+        self.decode_entry(group[later_index].get_shared_length())
     }
 
     /// Returns the first page of the block that the cursor has read last.
@@ -140,8 +139,7 @@ impl<'a> Cursor<'a> {
         for extent in extents.into_iter().flatten() {
             self.seek_in_block(extent, key, includes_key).await?;
             if self.record_index < self.decoded.group.len() {
-                self.decode_entry(0);
-                return Ok(());
+                return self.decode_entry(0);
             }
             if self.get_adjacent_group_index() < Block::new(&self.block).get_group_count() {
                 break;
@@ -183,17 +181,15 @@ impl<'a> Cursor<'a> {
 
     /// Decodes the current entry, whose key shares `valid_length` bytes with the previous one.
     #[inline]
-    fn decode_entry(&mut self, valid_length: usize) {
+    fn decode_entry(&mut self, valid_length: usize) -> Result<(), ReadError> {
         let DecodedParts {
             group, key, value, ..
         } = &mut *self.decoded;
         let record = &group[self.record_index];
         key.resize(record.get_key_length(), 0);
         copy_key(&self.block, &group[..=self.record_index], key, valid_length);
-        if record.is_compressed() {
-            let codes = &self.block[record.get_value_range()];
-            self.reader.footer.decompress_value(codes, value);
-        }
+        let result = (self.reader).decode_value((&self.block, self.block_page), record, value);
+        Ok(result.inspect_err(|_| group.clear())?)
     }
 
     /// Defers the prefetch of the values that the scan meets from the boundary that follows
@@ -268,8 +264,7 @@ impl<'a> Cursor<'a> {
             issue_deferred_prefetches();
         }
         self.record_index = passed_count.saturating_sub(1);
-        self.decode_entry(0);
-        Ok(())
+        self.decode_entry(0)
     }
 
     /// Must precede the move from the current block to the one at `page`.

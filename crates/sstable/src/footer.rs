@@ -128,14 +128,6 @@ impl Footer {
             omitted_keys: properties.omitted_keys,
         })
     }
-
-    /// Replaces the contents of `output` with the compressed value that `codes` stand for.
-    #[inline]
-    pub fn decompress_value(&self, codes: &[u8], output: &mut Vec<u8>) {
-        let symbol_table = self.symbol_table.as_ref();
-        (symbol_table.expect("a file with compressed values has symbols"))
-            .decompress_value(codes, output);
-    }
 }
 
 impl Layout {

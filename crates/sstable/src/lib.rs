@@ -9,7 +9,7 @@
 //!
 //! Invariants:
 //! - The checksum and the layout of an extent are verified each time that it is read from the file,
-//!   and trusted afterwards.
+//!   and trusted afterwards. A value is validated each time that it is returned.
 //! - The manifest's [`SstableInfo`] identifies the footer, and the footer every extent.
 //! - The extents and the descriptors that open files retain are charged to their [`BlockCache`].
 //!

@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use waybill_vfs::{StorageError, announce_large_read};
 
-use crate::block::{KeyBuffer, version_1};
+use crate::block::{Block, Group, KeyBuffer, Record, version_1};
+use crate::compression::are_codes_valid;
 use crate::descriptor::Descriptor;
 use crate::extent::{self, Extent};
 use crate::footer::Footer;
@@ -93,8 +94,8 @@ impl ExtentReader {
         }
     }
 
-    /// Validates the extent `bytes`, whose checksum is verified, and returns it in the current format.
-    /// If it is a block, its last key is left in `last_key`.
+    /// Validates the layout of the extent `bytes`, whose checksum is verified, and returns it in the
+    /// current format. If it is a block, its last key is left in `last_key`.
     pub fn decode_extent(
         &self,
         mut bytes: Bytes,
@@ -107,15 +108,47 @@ impl ExtentReader {
                 .map_err(create_error)?
                 .into();
         }
-        validate_extent(
-            &bytes,
-            first_page,
-            (&self.footer, &self.descriptor.info),
-            self.value_validator.as_deref(),
-            last_key,
-        )
-        .map_err(create_error)?;
+        let file = (&self.footer, &self.descriptor.info);
+        validate_extent(&bytes, first_page, file, last_key).map_err(create_error)?;
         Ok(bytes)
+    }
+
+    /// Validates the value of `record`, which is in the data block `block` at `first_page`. If the
+    /// value is compressed, it replaces the contents of `decompressed`. Every use of a value needs this.
+    #[inline]
+    pub fn decode_value(
+        &self,
+        (block, first_page): (&[u8], u32),
+        record: &Record,
+        decompressed: &mut Vec<u8>,
+    ) -> Result<(), StorageError> {
+        let create_error = |problem| self.create_layout_error(first_page, problem);
+        let mut value = &block[record.get_value_range()];
+        if record.is_compressed() {
+            let symbol_table =
+                (self.footer.symbol_table.as_ref()).filter(|_| are_codes_valid(value));
+            symbol_table
+                .ok_or_else(|| create_error("a compressed value is invalid"))?
+                .decompress_value(value, decompressed);
+            value = decompressed;
+        }
+        let is_valid = (self.value_validator.as_ref())
+            .is_none_or(|validator| validator.is_valid(record.get_kind().map(|()| value)));
+        require(is_valid, "a row has an invalid encoding").map_err(create_error)
+    }
+
+    /// Validates all values of the decoded extent `bytes` at `first_page`, if it is a data block.
+    pub fn validate_values(&self, bytes: &[u8], first_page: u32) -> Result<(), StorageError> {
+        if first_page >= self.footer.layout.data_page_count {
+            return Ok(());
+        }
+        let (block, mut group, mut decompressed) = (Block::new(bytes), Group::new(), Vec::new());
+        (0..block.get_group_count()).try_for_each(|group_index| {
+            block.read_group(group_index, &mut group);
+            (group.iter()).try_for_each(|record| {
+                self.decode_value((bytes, first_page), record, &mut decompressed)
+            })
+        })
     }
 
     /// Checks the last key of a data block against the first key of the next. One is at `first_page`.
@@ -131,6 +164,7 @@ impl ExtentReader {
         .map_err(|problem| self.create_layout_error(first_page, problem))
     }
 
+    #[cold]
     fn create_layout_error(&self, first_page: u32, problem: &str) -> StorageError {
         self.create_corruption(
             Extent::from_page(first_page),

@@ -73,7 +73,7 @@ pub(crate) fn salvage_entries(
                 if std::mem::take(&mut has_lost_block) && *min_key < *first_key {
                     losses.key_ranges.push(min_key..first_key.to_vec());
                 }
-                min_key = visit_block(reader, &bytes, &mut visit)?;
+                min_key = visit_block(reader, (&bytes, page), &mut visit)?;
                 min_key.push(0);
             }
         }
@@ -113,7 +113,10 @@ fn read_intact_extent(
         }
     }
     let result = reader.read_extent(Extent::from_page(page), IoMode::Blocking);
-    discard_corruption(result)
+    discard_corruption(result.and_then(|bytes| {
+        reader.validate_values(&bytes, page)?;
+        Ok(bytes)
+    }))
 }
 
 fn read_page(reader: &ExtentReader, page: u32) -> Result<Vec<u8>, StorageError> {
@@ -133,7 +136,7 @@ fn discard_corruption<T>(result: Result<T, ReadError>) -> Result<Option<T>, Stor
 /// Visits the entries of a validated data block, and returns its last key.
 fn visit_block(
     reader: &ExtentReader,
-    bytes: &[u8],
+    (bytes, page): (&[u8], u32),
     visit: &mut impl FnMut(&[u8], u64, EntryValue<&[u8]>) -> Result<(), StorageError>,
 ) -> Result<Vec<u8>, StorageError> {
     let block = Block::new(bytes);
@@ -144,11 +147,11 @@ fn visit_block(
         for (index, record) in group.iter().enumerate() {
             key.resize(record.get_key_length(), 0);
             copy_key(bytes, &group[..=index], &mut key, 0);
-            let mut value = &bytes[record.get_value_range()];
-            if record.is_compressed() {
-                reader.footer.decompress_value(value, &mut decompressed);
-                value = &decompressed;
-            }
+            reader.decode_value((bytes, page), record, &mut decompressed)?;
+            let value = match record.is_compressed() {
+                true => &decompressed,
+                false => &bytes[record.get_value_range()],
+            };
             visit(&key, record.version, record.get_kind().map(|()| value))?;
         }
     }

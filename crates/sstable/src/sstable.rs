@@ -26,8 +26,8 @@ use waybill_prefetch::interleave::{run_to_completion, yield_after_prefetch};
 
 /// The header and the restarts of an index block with short separators.
 const INDEX_PREFETCH_BYTES: usize = 768;
-/// The start of a compressed value. The CPU prefetches the rest by itself.
-const PREFETCHED_CODE_BYTES: usize = 256;
+/// The start of a value that is decoded. The CPU prefetches the rest by itself.
+const PREFETCHED_VALUE_BYTES: usize = 256;
 
 /// The most that [`Sstable::request_scan_blocks`] reads ahead: 32 KiB take little longer than 4.
 const MAX_READ_AHEAD_PAGE_COUNT: u64 = 7;
@@ -108,7 +108,7 @@ impl Sstable {
         salvage_entries(&self.reader, visit)
     }
 
-    /// Makes a block with a value that `validator` rejects corrupt. It must precede the first read.
+    /// Makes each read of a value that `validator` rejects fail as corruption. It must precede the first read.
     pub fn with_value_validator(mut self, validator: Option<Arc<dyn ValueValidator>>) -> Self {
         self.reader.value_validator = validator;
         self
@@ -295,6 +295,7 @@ impl Sstable {
                 .map_err(ReadError::into_storage_error)?;
             last_key[..].clone_into(&mut previous_key);
             let bytes = self.reader.decode_extent(bytes, page, &mut last_key)?;
+            self.reader.validate_values(&bytes, page)?;
             if (1..layout.data_page_count).contains(&page) {
                 let keys = [&previous_key, Block::new(&bytes).get_first_key()];
                 self.reader.check_block_order(page, keys)?;
@@ -379,22 +380,25 @@ impl Sstable {
         };
         self.reader.prefetch_cache_entry(blocks.last);
         yield_after_prefetch().await;
-        let mut bytes = self.reader.read_cached_extent(blocks.last, mode)?;
+        let mut extent = blocks.last;
+        let mut bytes = self.reader.read_cached_extent(extent, mode)?;
         if let Some(previous) = blocks.previous
             && key < Block::new(&bytes).get_first_key()
         {
-            bytes = self.reader.read_cached_extent(previous, mode)?;
+            extent = previous;
+            bytes = self.reader.read_cached_extent(extent, mode)?;
         }
         let found = find_last_record(&bytes, key, true, false).await;
         let Some((record, _)) = found.filter(|(_, search)| search.is_exact) else {
             return Ok(None);
         };
-        let range = record.get_value_range();
-        if record.is_compressed() {
-            let (codes, mut value) = (&bytes[range], Vec::new());
-            defer_prefetch(&codes[..codes.len().min(PREFETCHED_CODE_BYTES)]);
+        let (range, mut value) = (record.get_value_range(), Vec::new());
+        if record.is_compressed() || self.reader.value_validator.is_some() {
+            defer_prefetch(&bytes[range.start..][..range.len().min(PREFETCHED_VALUE_BYTES)]);
             yield_after_prefetch().await;
-            self.reader.footer.decompress_value(codes, &mut value);
+        }
+        (self.reader).decode_value((&bytes, extent.first_page), &record, &mut value)?;
+        if record.is_compressed() {
             value.shrink_to(PAGE_BYTES);
             bytes = value.into();
         } else {

@@ -6,7 +6,6 @@ use waybill_entry::EntryValue;
 
 use crate::SstableInfo;
 use crate::block::{Block, KeyBuffer, Record};
-use crate::compression::are_codes_valid;
 use crate::extent::{self, Extent};
 use crate::footer::{Footer, Layout, get_footer_range};
 
@@ -54,13 +53,12 @@ pub fn validate_layout(layout: &Layout, info: &SstableInfo) -> Validity {
     )
 }
 
-/// Checks the extent `bytes` at `first_page`, which is in the current format. If it is a block, its
-/// last key is left in `last_key`.
+/// Checks the extent `bytes` at `first_page`, which is in the current format, except for its values.
+/// If it is a block, its last key is left in `last_key`.
 pub fn validate_extent(
     bytes: &[u8],
     first_page: u32,
     (footer, info): (&Footer, &SstableInfo),
-    value_validator: Option<&dyn ValueValidator>,
     last_key: &mut KeyBuffer,
 ) -> Validity {
     if footer.layout.get_filter_pages().contains(&first_page) {
@@ -77,25 +75,7 @@ pub fn validate_extent(
     if first_page >= footer.layout.data_page_count {
         return block.validate(last_key, |record| validate_child(record, first_page));
     }
-    let mut decompressed = Vec::new();
-    block.validate(last_key, |record| {
-        let mut value = &bytes[record.get_value_range()];
-        require(
-            !record.is_compressed() || (footer.symbol_table.is_some() && are_codes_valid(value)),
-            "a compressed value is invalid",
-        )?;
-        let Some(validator) = value_validator else {
-            return Ok(());
-        };
-        if record.is_compressed() {
-            footer.decompress_value(value, &mut decompressed);
-            value = &decompressed;
-        }
-        require(
-            validator.is_valid(record.get_kind().map(|()| value)),
-            "a row has an invalid encoding",
-        )
-    })?;
+    block.validate(last_key, |_| Ok(()))?;
     require(
         *info.first_key <= *block.get_first_key() && **last_key <= *info.last_key,
         "a key is outside the range of the file",

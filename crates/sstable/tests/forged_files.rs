@@ -3,9 +3,15 @@
 mod common;
 mod forgery;
 
-use common::{Fixture, Model, PAGE_BYTES, generate_key, generate_text};
+use std::ops::Bound;
+use std::sync::Arc;
+
+use common::{Fixture, LARGE_CACHE_BYTES, Model, PAGE_BYTES, generate_key, generate_text};
 use forgery::check_forged_file;
-use waybill_sstable::{BlockCache, HashedKey, IoMode, KeyPrefix, Sstable, SstableInfo};
+use waybill_entry::EntryValue;
+use waybill_sstable::{
+    BlockCache, HashedKey, IoMode, KeyPrefix, Sstable, SstableInfo, ValueValidator,
+};
 use waybill_vfs::replace_file;
 
 #[test]
@@ -99,4 +105,58 @@ fn swapped_blocks_with_recomputed_checksums_are_reported_as_corrupt() {
         fixture.info,
         &[&generate_key(100)]
     ));
+}
+
+#[derive(Debug)]
+struct RejectedValue(Vec<u8>);
+
+impl ValueValidator for RejectedValue {
+    fn is_valid(&self, value: EntryValue<&[u8]>) -> bool {
+        value.into_bytes() != Some(&self.0)
+    }
+}
+
+#[test]
+fn invalid_value_fails_only_the_reads_that_reach_it() {
+    const INVALID_INDEX: u64 = 5;
+    // The longer file has compressed values.
+    for row_count in [10, 1000] {
+        let create_row = |index| {
+            (
+                generate_key(index),
+                (index, Some(generate_text(index, 100))),
+            )
+        };
+        let fixture = Fixture::build(
+            (0..row_count).map(create_row).collect(),
+            KeyPrefix::Delimiter,
+        );
+        let validator = Arc::new(RejectedValue(generate_text(INVALID_INDEX, 100)));
+        let table = fixture.open(&BlockCache::new(LARGE_CACHE_BYTES)).unwrap();
+        let table = table.with_value_validator(Some(validator));
+        assert_eq!(table.get_symbol_table().is_some(), row_count == 1000);
+
+        // The first reads miss the block cache, and the later ones hit it.
+        for index in (0..10).chain(0..10) {
+            let result = table.get(&HashedKey::new(&generate_key(index)), IoMode::Blocking);
+            let is_corrupt = result.is_err_and(|error| error.into_storage_error().is_corruption());
+            assert_eq!(is_corrupt, index == INVALID_INDEX, "index={index}");
+        }
+        for (start_index, is_reverse) in [(INVALID_INDEX - 1, false), (INVALID_INDEX + 1, true)] {
+            let start_key = generate_key(start_index);
+            let cursor = table.scan(Bound::Included(&start_key), is_reverse, IoMode::Blocking);
+            let mut cursor = cursor.unwrap();
+            assert!(
+                cursor
+                    .advance()
+                    .unwrap_err()
+                    .into_storage_error()
+                    .is_corruption()
+            );
+            assert!(cursor.get_entry().is_none());
+        }
+        assert!(table.verify().unwrap_err().is_corruption());
+        let losses = table.salvage(|_, _, _| Ok(())).unwrap();
+        assert!(losses.key_ranges[0].contains(&generate_key(INVALID_INDEX)));
+    }
 }
