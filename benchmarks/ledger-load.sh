@@ -5,6 +5,7 @@
 # usage: ledger-load.sh [BENCH_OPTION ...]
 #   WAYBILL         the server binary (default: target/release/waybill)
 #   VERDICT         if set, prints only this label and the verdict, whose figures measure-costs.py defines
+#   STAGES          with VERDICT, also prints where typical and slow commits have spent their time
 #   LAYOUT          gives the settings below their defaults for 32 CPUs:
 #                   one-machine: the primary and four followers share the disk of /var/tmp
 #                   own-disk: the primary has that disk and 14 CPUs. Two followers (or FOLLOWER_COUNT=1)

@@ -4,6 +4,8 @@
 usage: GENERATOR=benchmarks/measure-costs.py benchmarks/ledger-load.sh [BENCH_OPTION ...]
   BENCH_BINARY  the generator, which may be newer than the nodes (default: $WAYBILL)
   VERDICT       if set, only the verdict is printed, after this label
+  STAGES        if set, the stages of typical commits follow the verdict. So do those of the slowest
+                1% and of the slowest sample, each from the window in which that was worst
 
 A node's operations are the reads that it serves or, if it serves none, the commits.
 The verdict has the times in ms, and these figures:
@@ -16,13 +18,20 @@ The verdict has the times in ms, and these figures:
 
 import json
 import os
+import re
 import subprocess
 import sys
 from collections import Counter
 from contextlib import suppress
 from typing import Any
 
-from node_counters import BYTE_COUNTERS, Counters, read_machine_counters, read_node_counters
+from node_counters import (
+    BYTE_COUNTERS,
+    Counters,
+    read_info,
+    read_machine_counters,
+    read_node_counters,
+)
 
 Record = dict[str, Any]
 READ_THREAD_COUNTERS = ("cpu:io", "cpu:disk-read")
@@ -107,6 +116,39 @@ def describe_costs(summary: Record, machine: Counters, nodes: list[Counters]) ->
     return " ".join(parts)
 
 
+def read_stages() -> dict[str, str]:
+    """Returns the `INFO` of the first node that has sampled commits."""
+    for address in os.environ["NODE_ADDRESSES"].split():
+        with suppress(OSError):
+            if (info := read_info(address)).get("commit_stages_typical"):
+                return info
+    return {}
+
+
+def print_stages(windows: list[Record]) -> None:
+    def sort_windows(figure: str) -> list[Record]:
+        return sorted(windows, key=lambda window: window["commits"]["latency_ms"][figure])
+
+    for name, window, digit_count in (
+        ("typical", sort_windows("p50")[len(windows) // 2], 2),
+        ("tail", sort_windows("p99")[-1], 1),
+        ("slowest", sort_windows("max")[-1], 0),
+    ):
+        figures = re.findall(r"(\w+)_(\w+)=(\d+)", window["info"].get(f"commit_stages_{name}", ""))
+        times = {stage: int(value) / 1000 for stage, unit, value in figures if unit == "us"}
+        words = [
+            f"{stage} {millis:.{digit_count}f}"
+            for stage, millis in times.items()
+            if round(millis, digit_count) and millis > sum(times.values()) / 50
+        ]
+        shares = [
+            f"{work} {value}%"
+            for work, unit, value in figures
+            if unit == "percent" and int(value) >= 20
+        ]
+        print(f" {name} {sum(times.values()):.{digit_count}f}:", *words, "|", *shares)
+
+
 def subtract_counters(after: Counters, before: Counters) -> Counters:
     return Counter({name: after[name] - before[name] for name in after})
 
@@ -136,7 +178,7 @@ def main() -> int:
             update_counters(nodes)
             samples.append([read_machine_counters(directory), *nodes])
         if record["type"] == "window":
-            windows.append(record)
+            windows.append(record | {"info": read_stages()})
             if label is None:
                 period = f"{record['end_s']} s: {describe_period(record)}"
                 print(period, *record["violations"], sep="; ", flush=True)
@@ -146,6 +188,8 @@ def main() -> int:
                 print_costs(record, spent)
             verdict = describe_outcome(record, windows), describe_costs(record, machine, spent)
             print(*filter(None, [label]), *verdict)
+            if os.environ.get("STAGES"):
+                print_stages(windows)
         elif record["type"] == "message":
             print(line, end="", file=sys.stderr, flush=True)
         elif label is None:

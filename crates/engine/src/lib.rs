@@ -44,6 +44,7 @@ mod segment_reports;
 mod stage;
 mod table_repair;
 mod term;
+mod trace;
 mod write_load;
 
 pub use catalog::{Catalog, ColumnId, Table};
@@ -80,6 +81,9 @@ pub use stage::{Stage, StepResult};
 pub use table_repair::{RepairError, RepairStatistics, TableRepair, answer_repair_request};
 pub use term::{
     GENERATION_DISTANCE, TERM_LSN_GAP, get_election_lsn, is_same_generation, list_jumps,
+};
+pub use trace::{
+    Activity, ActivitySet, CommitBreakdown, CommitStage, Milestone, Trace, VoterTrace,
 };
 
 use waybill_protocol::{Error, ErrorCode};

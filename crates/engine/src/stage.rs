@@ -158,6 +158,7 @@ impl Database {
             self.record_background_result(stage, result)
                 .map(StepResult::from_work)
         };
+        let _running_step = self.trace.observe_step(stage);
         let result = match stage {
             Stage::Sequence => Ok(self.run_sequence()),
             Stage::Load => Ok(self.run_load()),

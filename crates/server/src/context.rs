@@ -16,6 +16,7 @@ use crate::ServeOptions;
 use crate::budget::MemoryBudget;
 use crate::clients::Clients;
 use crate::cold_reads::ColdReader;
+use crate::commit_stages::StageStatistics;
 use crate::deletion_log::DeletionLog;
 use crate::import_pacing::ImportPacer;
 use crate::process_memory::ProcessMemory;
@@ -49,6 +50,7 @@ pub struct ServerContext {
     /// Slow reads of an earlier LSN must end. It is 0 unless memtables take too much memory.
     min_read_lsn: AtomicU64,
     pub slow_log: SlowLog,
+    pub commit_stages: StageStatistics,
     pub write_stall: WriteStallMonitor,
     pub deletion_log: DeletionLog,
     /// The contents and the time of the last `BACKUP.REPORT`.
@@ -81,6 +83,7 @@ impl ServerContext {
         Self {
             cold_reader: ColdReader::start(options.get_io_thread_count()),
             read_admission: ReadAdmission::new(),
+            commit_stages: StageStatistics::default(),
             slow_log: SlowLog::new(options.http.slow_log_threshold),
             write_stall: WriteStallMonitor::default(),
             deletion_log: DeletionLog::default(),

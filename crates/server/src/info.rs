@@ -86,6 +86,7 @@ pub fn list_info_fields(
             .chain(certificate_field)
             .map(|(name, value)| (name.to_owned(), value.to_string())),
     );
+    fields.extend((context.commit_stages).list_info_fields(context.start_time.elapsed()));
     fields
 }
 

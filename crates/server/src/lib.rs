@@ -9,6 +9,7 @@ mod certificate;
 mod clients;
 mod cold_reads;
 mod command_docs;
+mod commit_stages;
 mod connection;
 mod context;
 mod counters;

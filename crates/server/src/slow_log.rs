@@ -4,9 +4,14 @@ use std::collections::VecDeque;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
-use waybill_protocol::{Arguments, ReplyWriter};
+use waybill_engine::Outcome;
+use waybill_protocol::{Arguments, Error, ReplyWriter};
 
 use crate::clients::Client;
+use crate::commit_stages::{StageSums, is_sampled};
+use crate::context::ServerContext;
+use crate::counters;
+use crate::reply_queue::PendingWrite;
 
 const MAX_ENTRY_COUNT: usize = 128;
 const MAX_WORD_COUNT: usize = 16;
@@ -79,6 +84,40 @@ impl SlowLog {
             }
         }
     }
+}
+
+/// Counts a write that has just got its `outcomes`, and looks up its stages if it is slow or sampled.
+pub fn record_write(
+    context: &ServerContext,
+    client: &Client,
+    write: &PendingWrite,
+    outcomes: &[Result<Outcome, Error>],
+) {
+    let latency = write.start_time.elapsed();
+    let lsns = || (outcomes.iter().flatten()).filter_map(Outcome::get_commit_lsn);
+    let (commit_count, last_lsn) = (lsns().count(), lsns().max());
+    counters::record_commits(commit_count as u64, latency);
+    let break_down_commit = || {
+        let trace = &context.node.get_writable().ok()?.trace;
+        trace.break_down_commit(last_lsn?, write.start_time.elapsed(), write.execution_time)
+    };
+    if last_lsn.is_some_and(|lsn| is_sampled(lsn, commit_count))
+        && let Some(commit) = break_down_commit()
+    {
+        (context.commit_stages).add_sample(context.start_time.elapsed(), &commit, commit_count);
+    }
+    // The requests are gone by now, but the LSN leads to a commit in the change feed.
+    context.slow_log.record_request(client, latency, || {
+        let mut words = vec![
+            "WRITE".to_owned(),
+            format!("count={}", outcomes.len()),
+            format!("bytes={}", write.request_bytes),
+        ];
+        let stages = break_down_commit().map(|commit| StageSums::from(&commit).list_words());
+        words.extend(lsns().next().map(|lsn| format!("lsn={lsn}")));
+        words.extend(stages.into_iter().flatten());
+        words
+    });
 }
 
 /// Returns `command` and the start of its `arguments`, as printable text.

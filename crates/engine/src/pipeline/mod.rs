@@ -35,7 +35,7 @@ use crate::commit::{Completion, LoadRequest, PrefetchPins, ReadSetBudget, Sequen
 use crate::quorum_gate::QuorumGate;
 use crate::replay::{ImportStager, Replayer};
 use crate::runtime::overlap::OverlapPolicy;
-use crate::{Database, DatabaseOptions};
+use crate::{Database, DatabaseOptions, Milestone};
 
 /// Frames that wait for the log writer.
 pub(crate) struct AppendQueue {
@@ -235,6 +235,7 @@ impl Database {
         let applied_lsn = self.get_applied_lsn();
         let count = queue.partition_point(|completion| completion.lsn <= applied_lsn);
         let completions: Vec<Completion> = queue.drain(..count).collect();
+        (self.trace).record_milestone(Milestone::Released, applied_lsn);
         drop(queue);
         Completion::send_all(completions);
     }

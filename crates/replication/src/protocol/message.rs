@@ -18,7 +18,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use waybill_engine::Epoch;
+use waybill_engine::{Epoch, VoterTrace};
 use waybill_wal::{DatabaseId, LogPosition, Lsn};
 
 use super::{Action, CommittedFrame, MemberList, MemberState};
@@ -119,6 +119,8 @@ pub enum Message {
     LatestLsn(Mark),
     /// Asks the follower to answer the last heartbeat at once.
     ReportRequest,
+    /// Precedes a `Report` that commits wait for, and says where the follower has spent that time.
+    Trace(VoterTrace),
 }
 
 /// Introduces a follower.

@@ -67,6 +67,11 @@ impl Receiver {
         let durable_lsn =
             database.map_or(0, |database| database.get_log().get_durable_position().lsn);
         let offers_vote = database.is_some_and(|database| self.offers_vote(database));
+        if let Some((database, reported_lsn)) = database.zip(self.get_awaited_lsn())
+            && let Some(trace) = database.trace.describe_report(reported_lsn, durable_lsn)
+        {
+            self.channel.output.push_message(&Message::Trace(trace));
+        }
         self.reported = (durable_lsn, self.get_heartbeat_time());
         self.reported_insufficient_lsn = database.and_then(Database::get_insufficient_lsn);
         let applied_lsn = database.map_or(0, Database::get_applied_lsn);

@@ -299,6 +299,9 @@ impl Sender {
             (Stage::Streaming(stream), Message::LatestLsnRequest(time)) => {
                 stream.barrier.record_request(time, now);
             }
+            (Stage::Streaming(stream), Message::Trace(trace)) => {
+                stream.source.database.trace.record_report(trace);
+            }
             (Stage::Streaming(stream), Message::SeedVerified) => stream.seed = None,
             (Stage::Streaming(stream), Message::Close(reason)) => {
                 let follower = &stream.status.peer;

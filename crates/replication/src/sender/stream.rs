@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use bytes::Buf;
-use waybill_engine::Voter;
+use waybill_engine::{Milestone, Voter};
 use waybill_store::IoMode;
 use waybill_wal::{CursorError, FrameBatch, LogCursor, Lsn};
 
@@ -294,6 +294,9 @@ impl Stream {
         }
         let has_backlog = self.cursor.get_position().lsn < durable_lsn;
         if !frames.is_empty() {
+            if awaits_follower {
+                (self.source.database.trace).record_batches(Milestone::Shipped, &frames);
+            }
             self.compressor.push_frames(frames, output);
             self.frames_sent_at = now;
             self.next_send_at = if has_backlog || awaits_follower {

@@ -2,9 +2,11 @@
 
 use std::fmt::Display;
 
+use waybill_engine::CommitStage;
 use waybill_replication::{FollowerStatus, State, StreamState, UNKNOWN_LAG};
 
 use super::observation::Observation;
+use crate::commit_stages::StageSums;
 use crate::counters::{Histogram, LATENCY_BOUNDS_MICROS, Totals};
 use crate::table_sizes::TableSize;
 
@@ -67,6 +69,7 @@ pub fn format_metrics(observation: &Observation<'_>) -> String {
     }
     write_table_metrics(&mut writer, &observation.tables);
     write_request_metrics(&mut writer, &observation.totals);
+    write_stage_metrics(&mut writer, &observation.commit_stages);
     write_follower_metrics(&mut writer, &observation.status.followers);
     writer.text
 }
@@ -121,6 +124,16 @@ fn write_request_metrics(writer: &mut MetricWriter, totals: &Totals) {
     writer.write_histogram("commit_duration_seconds", help, &totals.commit_latency);
     let help = "Time from the start of a read until its reply is ready, without a MINLSN wait.";
     writer.write_histogram("read_duration_seconds", help, &totals.read_latency);
+}
+
+fn write_stage_metrics(writer: &mut MetricWriter, sums: &StageSums) {
+    let help = "Commits whose stages were timed.";
+    writer.write_metric("sampled_commits_total", help, sums.count);
+    let help = "Time that the sampled commits have spent in each stage.";
+    writer.begin_family("commit_stage_seconds_total", help);
+    for (name, micros) in CommitStage::NAMES.into_iter().zip(sums.stage_micros) {
+        writer.write_sample("", &[("stage", name)], micros / 1e6);
+    }
 }
 
 fn write_table_metrics(writer: &mut MetricWriter, tables: &[TableSize]) {

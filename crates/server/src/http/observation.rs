@@ -7,6 +7,7 @@ use waybill_replication::{NodeStatus, Role, State, UNKNOWN_LAG};
 use waybill_vfs::{FileSystem, OsFileSystem};
 
 use crate::ServeOptions;
+use crate::commit_stages::StageSums;
 use crate::context::ServerContext;
 use crate::counters::{LATENCY_BOUNDS_MICROS, Totals};
 use crate::health::Health;
@@ -21,6 +22,7 @@ pub struct Observation<'a> {
     pub health: Health,
     pub tables: Vec<TableSize>,
     pub totals: Totals,
+    pub commit_stages: StageSums,
     pub has_corruption: bool,
     pub disk_available_bytes: Option<u64>,
     is_writable: bool,
@@ -45,6 +47,7 @@ impl<'a> Observation<'a> {
                 .unwrap_or_default(),
             status,
             totals: Totals::collect(),
+            commit_stages: context.commit_stages.get_total(),
             has_corruption: database.is_some_and(|database| database.get_corruption().is_some()),
             disk_available_bytes: OsFileSystem.get_available_bytes(&options.data_dir).ok(),
             is_writable: node.get_writable().is_ok(),

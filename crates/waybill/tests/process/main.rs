@@ -9,6 +9,7 @@ mod change_feed;
 mod cluster_commands;
 mod cold_reads;
 mod column_changes;
+mod commit_stages;
 mod contention;
 mod data_directory;
 mod database_identity;

@@ -458,7 +458,7 @@ fn operator_finds_clients_their_slow_requests_and_their_deletions() {
     let slow_log = operator.execute("SLOWLOG GET 3");
     assert_eq!(slow_log.matches("depot_7").count(), 3);
     assert_contains(&slow_log, r"[READ GET t a\x01]");
-    assert_contains(&slow_log, &format!("lsn={lsn}]"));
+    assert_contains(&slow_log, &format!("lsn={lsn} "));
     for expected in [
         format!(r#"DELETERANGE requested table="t" from="a" before="b" client={identity}"#),
         format!(r#"TABLE.DROP requested table="absent" client={identity}"#),
