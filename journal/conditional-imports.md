@@ -12,7 +12,24 @@ Every sequence reduces to three parts: a row for an absent key, a fill, and a pa
 
 I first planned a fourth kind of assignment inside patches. Every user of a patch, such as the feed, trailers and index entries, would then have had to handle it.
 
-A fill creates an absent row, so it brings back a row that was deleted after the export. Avoiding that needs an operand that can leave a row absent, and the store assumes that none does.
+The first fill created an absent row, and gave every row a new version. So a backfill brought back, with only its one column, each row that had been deleted or had expired
+since the export, and restarted the age of rows that it did not change.
+
+| Option | Verdict |
+|---|---|
+| Keep it, and document it | An erased recipient returns. A note is no fix for that |
+| Look the rows up as the parts arrive, as `fail` does | Reads the whole table, needs memory for each key, and misses a deletion after the lookup unless it conflicts |
+| A list of operands with their versions | Grows without bound if one import alternates `MERGE` and `FILL` on a key |
+| An operand with the row for an absent key, a patch, and a version for each filled column | Chosen. It is closed under combination, and as long as a row at most three times |
+
+I expected that the store assumes a row after each operand, as its comments said. In fact every caller already handled a tombstone as the result of a fold, and
+"put if absent" already left a row at its old version. The store needed only the versions as arguments of `combine`, and a version as a result of `apply`.
+
+My first version took the highest version among the steps with an effect. The property test passed, and seed 24 of the simulation failed: the rows of an import have the versions
+of their frames, so an import that commits later can have lower ones. Each filled column now has its rank too, and the property test has versions in any order.
+
+A row that a fill does change must get a new version: a `CHECK` of the old one followed by a `PUT` would otherwise erase the filled value. Its age is its version, so that restarts.
+A fill cannot count the keys that it has skipped, because it reads no row. So `waybill import` says with each fill that such keys have no effect.
 
 ## Fail
 

@@ -21,7 +21,7 @@ def test_fill_keeps_a_concurrent_update(client, shipments):
     with client.begin_import() as batch:
         batch.fill(shipments, "a", scan_count=1, status="filled")
         batch.flush()
-        feed = client.open_feed(client.commit(Transaction().fill(shipments, "a", scan_count=7)))
+        feed = client.open_feed(client.commit(Transaction().merge(shipments, "a", scan_count=7)))
         lsn = batch.commit()
     assert client.get(shipments, "a").value == Shipment(7, "filled")
     changes = []

@@ -34,7 +34,7 @@ pub enum Change {
     },
     /// As `Put`, but an existing row stays as it is, with its version.
     PutIfAbsent { table: String, row: Row },
-    /// Sets those columns of `row` that are null, and its version. Creates an absent row.
+    /// Sets those columns of `row` that are null, and its version. A row that is absent or has none stays as it is.
     Fill { table: String, row: Row },
     /// Deletes a row, which may be absent.
     Delete { table: String, key: Bytes },

@@ -78,7 +78,7 @@ impl Transaction {
             .add_null_columns(null_columns)
     }
 
-    /// Sets those of `columns` that are null. Creates an absent row.
+    /// Sets those of `columns` that are null. A row that is absent or has none stays as it is.
     pub fn fill(&mut self, table: &str, key: impl AsRef<[u8]>, columns: &Columns) -> &mut Self {
         self.add_operation("FILL", table, key).add_columns(columns)
     }

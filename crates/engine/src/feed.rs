@@ -55,7 +55,7 @@ pub enum Change<'a> {
         version: Lsn,
         row: &'a [u8],
     },
-    /// Sets those columns of `row` that are null, and creates an absent row.
+    /// Sets those columns of `row` that are null. A row that is absent or has none stays as it is.
     Fill {
         table: &'a Table,
         key: &'a [u8],
@@ -358,8 +358,21 @@ impl<'a> PageReader<'a> {
         let (tables, lsn, start) = (&mut self.tables, commit_lsn - 1, self.start);
         let change = match *record {
             Record::Row { table, key, value } => {
-                decode_row_change(tables.find_table(table, lsn)?, key, frame_lsn, value)
-                    .ok_or_else(|| reject_cursor(start))?
+                let table = tables.find_table(table, lsn)?;
+                let change = decode_row_change(table, key, frame_lsn, value)
+                    .ok_or_else(|| reject_cursor(start))?;
+                // This operand also creates the row and sets its version, as an empty merge does.
+                if let (Change::Fill { version, .. }, EntryValue::Merge(operand)) = (change, value)
+                    && let Ok(Operand::CreatingFill { .. }) = Operand::decode(operand)
+                {
+                    self.sink.add_change(Change::Merge {
+                        table,
+                        key,
+                        version,
+                        patch: &[],
+                    });
+                }
+                change
             }
             Record::DeleteRange {
                 table,
@@ -460,12 +473,16 @@ fn decode_row_change<'a>(
                 .ok()
                 .filter(|operand| operand.is_valid(column_count))?;
             match operand.get_parts() {
-                _ if let Operand::Fill { fill: row } = operand => Some(Change::Fill {
-                    table,
-                    key,
-                    version,
-                    row,
-                }),
+                _ if let Operand::Fill { fill: row } | Operand::CreatingFill { fill: row } =
+                    operand =>
+                {
+                    Some(Change::Fill {
+                        table,
+                        key,
+                        version,
+                        row,
+                    })
+                }
                 (None, Some(patch)) => Some(Change::Merge {
                     table,
                     key,

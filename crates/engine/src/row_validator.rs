@@ -93,8 +93,8 @@ mod tests {
 
         #[test]
         fn accepted_operands_fold_into_accepted_values(
-            kind in 0..8_u8,
-            fields in vec(0..8_u8, 0..6),
+            kind in 0..10_u8,
+            fields in vec(prop_oneof![0..8_u8, 0..2_u8], 0..10),
             row in vec(0..4_u8, 0..5),
         ) {
             let validator = RowValidator { column_types: vec![ColumnType::Int, ColumnType::Text] };
@@ -104,7 +104,7 @@ mod tests {
                 let (mut applied, mut combined) = (Vec::new(), Vec::new());
                 RowMerger.apply(row, &operand, &mut applied);
                 prop_assert!(validator.is_valid(EntryValue::Put(&applied)));
-                RowMerger.combine(&operand, &operand, &mut combined);
+                RowMerger.combine((1, &operand), (2, &operand), &mut combined);
                 prop_assert!(combined.is_empty() || validator.is_valid(EntryValue::Merge(&combined)));
             }
         }

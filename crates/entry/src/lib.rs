@@ -17,7 +17,7 @@ use std::mem;
 pub enum EntryValue<B> {
     /// A whole row.
     Put(B),
-    /// An operand, which a [`MergeOperator`] applies to the older entries. The result is a row.
+    /// An operand, which a [`MergeOperator`] applies to the older entries. The result is a row, or none.
     Merge(B),
     /// A point tombstone.
     Delete,
@@ -86,6 +86,8 @@ impl<B> From<Option<B>> for EntryValue<B> {
 pub enum MergeOutcome {
     /// The result is in the output buffer, and has the version of the newer operand.
     Merged,
+    /// As `Merged`, with this version. That of an operand is at least that of any row which it changes.
+    MergedAt(u64),
     /// The operand has no effect: the older entry stays, with its version.
     Unchanged,
 }
@@ -95,11 +97,16 @@ pub enum MergeOutcome {
 /// Nodes flush and merge at different LSNs, so the operations must be deterministic and associative:
 /// applying a combined operand equals applying its parts in order.
 pub trait MergeOperator: Send + Sync {
-    /// Appends the row that `operand` makes of `row` to `output`. An absent row is never unchanged.
+    /// Appends the row that `operand` makes of `row` to `output`.
     fn apply(&self, row: Option<&[u8]>, operand: &[u8], output: &mut Vec<u8>) -> MergeOutcome;
 
-    /// Appends the operand that has the effect of `older` and then `newer` to `output`.
-    fn combine(&self, older: &[u8], newer: &[u8], output: &mut Vec<u8>) -> MergeOutcome;
+    /// Appends the operand that has the effect of `older` and then `newer` to `output`. Each has its version.
+    fn combine(
+        &self,
+        older: (u64, &[u8]),
+        newer: (u64, &[u8]),
+        output: &mut Vec<u8>,
+    ) -> MergeOutcome;
 
     /// Returns the version of a row such that `operand` supersedes every entry of the key after that
     /// row. A lookup then skips the layers in between.
@@ -113,10 +120,15 @@ pub struct Concatenation;
 
 impl MergeOperator for Concatenation {
     fn apply(&self, row: Option<&[u8]>, operand: &[u8], output: &mut Vec<u8>) -> MergeOutcome {
-        self.combine(row.unwrap_or_default(), operand, output)
+        self.combine((0, row.unwrap_or_default()), (0, operand), output)
     }
 
-    fn combine(&self, older: &[u8], newer: &[u8], output: &mut Vec<u8>) -> MergeOutcome {
+    fn combine(
+        &self,
+        (_, older): (u64, &[u8]),
+        (_, newer): (u64, &[u8]),
+        output: &mut Vec<u8>,
+    ) -> MergeOutcome {
         output.extend_from_slice(older);
         output.extend_from_slice(newer);
         MergeOutcome::Merged
@@ -182,16 +194,25 @@ impl FoldedEntry {
                 return;
             }
             EntryValue::Merge(older) => (
-                operator.combine(older, operand, output),
+                operator.combine((version, older), (self.version, operand), output),
                 EntryValue::Merge(()),
             ),
             _ => {
                 let row = value.into_bytes().filter(|_| version >= self.expiry_lsn);
-                (operator.apply(row, operand, output), EntryValue::Put(()))
+                match operator.apply(row, operand, output) {
+                    MergeOutcome::Unchanged if row.is_none() => {
+                        output.clear();
+                        (MergeOutcome::Merged, EntryValue::Delete)
+                    }
+                    outcome => (outcome, EntryValue::Put(())),
+                }
             }
         };
         match outcome {
-            MergeOutcome::Merged => {
+            MergeOutcome::Merged | MergeOutcome::MergedAt(_) => {
+                if let MergeOutcome::MergedAt(version) = outcome {
+                    self.version = version;
+                }
                 self.kind = kind;
                 mem::swap(&mut self.bytes, &mut self.scratch);
             }
@@ -228,7 +249,7 @@ impl FoldedEntry {
         self.kind = value.map(|bytes| self.bytes.extend_from_slice(bytes));
     }
 
-    /// States that the key has no older entry, which turns an operand into a row.
+    /// States that the key has no older entry, which turns an operand into a row or a tombstone.
     pub fn finish(&mut self, operator: &dyn MergeOperator) {
         self.add_older(operator, 0, EntryValue::Delete);
     }

@@ -32,7 +32,7 @@ pub enum RowAction<'a> {
     Update(Assignments<'a>),
     /// Sets columns; creates the row if it is absent.
     Merge(Assignments<'a>),
-    /// Sets those of the columns that are null; creates the row if it is absent.
+    /// Sets those of the columns that are null. A row that is absent or has none stays as it is.
     Fill(Arguments<'a>),
     /// Adds a delta to the named column.
     Increment(&'a [u8], &'a [u8]),

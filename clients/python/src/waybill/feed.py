@@ -83,7 +83,7 @@ class Merge(_SomeColumns):
 
 
 class Fill(_SomeColumns):
-    """Sets those of `columns` that are null, and the version. Creates an absent row."""
+    """Sets those of `columns` that are null, and the version, if the row exists and has any."""
 
     __slots__ = ()
 

@@ -249,11 +249,17 @@ impl<'a> Model<'a> {
                 }
             }
             Action::Fill(pairs) => {
-                values.extend(table.rows.get(&key).iter().flat_map(|row| &row.values));
+                let row = table.rows.get(&key);
+                values.extend(row.iter().flat_map(|row| &row.values));
                 values.resize(table.columns.len(), None);
+                let mut has_null_column = false;
                 for &(column, text) in pairs {
                     let (index, datum) = table.convert_value(column, text)?;
+                    has_null_column |= values[index].is_none();
                     values[index].get_or_insert(datum);
+                }
+                if row.is_none() || !has_null_column {
+                    return Ok(0);
                 }
             }
             Action::Return { column } => {

@@ -423,10 +423,10 @@ fn detects_wrong_schema_changes() {
 #[test]
 fn detects_wrong_returned_values_and_column_changes() {
     assert_detects(
-        "COMMIT a FILL t x 2 n 1 s v FILL t x 1 n 5 RETURN t x 1 n -> [2 '1]
+        "COMMIT a PUT t x 1 n 1 FILL t x 2 n 5 s v FILL t y 1 s v RETURN t x 1 n -> [2 '1]
          TABLE.RENAMECOLUMN b t s r -> 3
          TABLE.DROPCOLUMN c t n -> 4
-         COMMIT a FILL t x 2 n 1 s v FILL t x 1 n 5 RETURN t x 1 n -> [2  '1]
+         COMMIT a PUT t x 1 n 1 FILL t x 2 n 5 s v FILL t y 1 s v RETURN t x 1 n -> [2  '1]
          COMMIT d RETURN t y 1 r -> [5 nil]
          1.0 READ GET t x -> [5 [[x 2 [r v]]]]",
         &[

@@ -362,8 +362,10 @@ impl Executor {
                 let (_, base) = self.load_row(context, slot, row_index)?.unwrap_or_default();
                 self.update_row(table, row_index, base, decode_patch(patch.get_bytes(arena)))?;
             }
-            BoundAction::Fill(fill) => {
-                let (_, base) = self.load_row(context, slot, row_index)?.unwrap_or_default();
+            BoundAction::Fill(fill) => 'fill: {
+                let Some((_, base)) = self.load_row(context, slot, row_index)? else {
+                    break 'fill;
+                };
                 let mut old_ids = decode_row(base.get_bytes(&self.values))
                     .map(|column| column.0)
                     .peekable();
@@ -373,7 +375,9 @@ impl Executor {
                 });
                 let patch = Vec::from_iter(columns.map(|(id, value)| (id, Some(value))));
                 drop(old_ids);
-                self.update_row(table, row_index, base, patch)?;
+                if !patch.is_empty() {
+                    self.update_row(table, row_index, base, patch)?;
+                }
             }
             BoundAction::Increment {
                 column_index,

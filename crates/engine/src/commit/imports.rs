@@ -21,7 +21,6 @@ use crate::format::operand::Operand;
 use crate::format::patch::decode_patch;
 use crate::format::payload::{ChainSummary, MAX_IMPORT_CHUNK_BYTES, Payload};
 use crate::format::record::Record;
-use crate::format::row::decode_row;
 use crate::pipeline::LOG_OFFSET_TOLERANCE_BYTES;
 use crate::replay::MAX_STAGING_BACKLOG_BYTES;
 
@@ -172,9 +171,7 @@ fn encode_imported_value<'a>(
         RowAction::Fill(pairs) => {
             check_merged_lengths(pairs.clone(), "FILL")?;
             Operand::Fill { fill: &[] }.encode(buffer);
-            let start = buffer.len();
             encode_partial_row(table, pairs, buffer)?;
-            check_merged_ids(table, decode_row(&buffer[start..]).map(|column| column.0))?;
             EntryValue::Merge(buffer)
         }
         RowAction::Delete => EntryValue::Delete,

@@ -1,6 +1,7 @@
 //! Every byte of a frame's payload, as specified in `docs/log-format.md`. No other module reads or
 //! writes those bytes.
 
+pub mod conditional;
 pub mod inspect;
 pub mod operand;
 pub mod patch;

@@ -6,17 +6,17 @@
 //! | 2 | patch | Sets columns, and creates the row if it is absent |
 //! | 3 | row | Creates the row if it is absent |
 //! | 4 | length and row, patch | Kind 3 and then kind 2. Only the store holds this kind |
-//! | 5 | row | Sets those of its columns that are null, and creates the row if it is absent |
-//! | 6 | length and row, length and row, patch | Kinds 3, 5 and 2, in that order. Only the store holds this kind |
+//! | 5 | row | Sets those of its columns that are null, and creates the row if it is absent. No longer written |
+//! | 6 | length and row, length and row, patch | Kinds 3, 5 and 2, in that order. No longer written |
+//! | 7 | row | Sets those of its columns that are null. A row that is absent or has none stays as it is |
+//! | 8 | [`ConditionalFields`] | Any sequence of the other kinds. Only the store holds this kind |
 
-use std::borrow::Cow;
-
-use waybill_store::{MergeOperator, MergeOutcome};
+use waybill_store::{EntryValue, FoldedEntry, MergeOperator, MergeOutcome};
 use waybill_wal::Lsn;
 
+use super::conditional::{ConditionalFields, RowEffect, apply_fill};
 use super::patch::{
-    append_assignment, combine_patches, decode_patch, fill_patch, fill_row, is_valid_patch,
-    patch_row,
+    append_assignment, combine_patches, decode_patch, fill_row, is_valid_patch, patch_row,
 };
 use super::row::{decode_column, is_valid_row, measure_first_column};
 use super::trailer::{Lineage, append_patched_trailer, append_unknown_trailer, split_trailer};
@@ -26,8 +26,10 @@ const CUMULATIVE: u8 = 1;
 const SET_COLUMNS: u8 = 2;
 const PUT_IF_ABSENT: u8 = 3;
 const PUT_IF_ABSENT_AND_SET_COLUMNS: u8 = 4;
-const FILL: u8 = 5;
+const CREATING_FILL: u8 = 5;
 const COMBINED: u8 = 6;
+const FILL: u8 = 7;
+const CONDITIONAL: u8 = 8;
 
 /// A patch costs its readers a second lookup, so it must save at least this much.
 const MIN_SAVED_BYTES: usize = 64;
@@ -52,6 +54,10 @@ pub enum Operand<'a> {
         patch: &'a [u8],
     },
     Fill {
+        fill: &'a [u8],
+    },
+    Conditional(ConditionalFields<'a>),
+    CreatingFill {
         fill: &'a [u8],
     },
     Combined {
@@ -91,6 +97,15 @@ impl<'a> Operand<'a> {
                 output.push(FILL);
                 fill
             }
+            Self::Conditional(fields) => {
+                output.push(CONDITIONAL);
+                fields.encode_prefix(output);
+                fields.patch
+            }
+            Self::CreatingFill { fill } => {
+                output.push(CREATING_FILL);
+                fill
+            }
             Self::Combined { row, fill, patch } => {
                 output.push(COMBINED);
                 append_bytes(output, row);
@@ -116,6 +131,8 @@ impl<'a> Operand<'a> {
                 patch: decoder.0,
             },
             FILL => Self::Fill { fill: decoder.0 },
+            CONDITIONAL => Self::Conditional(ConditionalFields::decode(decoder)?),
+            CREATING_FILL => Self::CreatingFill { fill: decoder.0 },
             COMBINED => Self::Combined {
                 row: decoder.take_bytes()?,
                 fill: decoder.take_bytes()?,
@@ -138,7 +155,9 @@ impl<'a> Operand<'a> {
             Self::PutIfAbsentAndSetColumns { row, patch } | Self::Combined { row, patch, .. } => {
                 (Some(row), Some(patch))
             }
-            Self::Fill { .. } => (None, Some(&[])),
+            Self::Fill { .. } => (None, None),
+            Self::Conditional(fields) => (Some(fields.row), Some(fields.patch)),
+            Self::CreatingFill { .. } => (None, Some(&[])),
         }
     }
 
@@ -146,9 +165,20 @@ impl<'a> Operand<'a> {
     #[inline]
     pub fn get_fill(self) -> &'a [u8] {
         match self {
-            Self::Fill { fill } | Self::Combined { fill, .. } => fill,
+            Self::Fill { fill } | Self::CreatingFill { fill } | Self::Combined { fill, .. } => fill,
+            Self::Conditional(fields) => fields.fill,
             _ => &[],
         }
+    }
+
+    fn has_fill(self) -> bool {
+        matches!(
+            self,
+            Self::Fill { .. }
+                | Self::Conditional(_)
+                | Self::CreatingFill { .. }
+                | Self::Combined { .. }
+        )
     }
 
     /// Returns whether the parts can be decoded, and have only indexes below `column_count`.
@@ -242,6 +272,11 @@ fn decode_stored(operand: &[u8]) -> Operand<'_> {
 impl MergeOperator for RowMerger {
     fn apply(&self, row: Option<&[u8]>, operand: &[u8], output: &mut Vec<u8>) -> MergeOutcome {
         let operand = decode_stored(operand);
+        match operand {
+            Operand::Fill { fill } => return apply_fill(row, fill, output),
+            Operand::Conditional(fields) => return fields.apply(row, output),
+            _ => {}
+        }
         let (default_row, patch) = operand.get_parts();
         if row.is_some() && patch.is_none() {
             return MergeOutcome::Unchanged;
@@ -262,37 +297,36 @@ impl MergeOperator for RowMerger {
         MergeOutcome::Merged
     }
 
-    fn combine(&self, older: &[u8], newer: &[u8], output: &mut Vec<u8>) -> MergeOutcome {
-        let (older_operand, newer_operand) = (decode_stored(older), decode_stored(newer));
+    fn combine(
+        &self,
+        older: (Lsn, &[u8]),
+        newer: (Lsn, &[u8]),
+        output: &mut Vec<u8>,
+    ) -> MergeOutcome {
+        let (older_operand, newer_operand) = (decode_stored(older.1), decode_stored(newer.1));
         match newer_operand {
-            // The row exists after any operand.
-            Operand::PutIfAbsent { .. } => return MergeOutcome::Unchanged,
             // Its base is a whole row, so the older operand follows the base too.
             Operand::Cumulative { .. } => {
-                output.extend_from_slice(newer);
+                output.extend_from_slice(newer.1);
                 return MergeOutcome::Merged;
             }
+            _ if older_operand.has_fill() || newer_operand.has_fill() => {
+                combine_conditionally(older, newer, output);
+                // An expiry keeps the row below an operand unless the version of that has expired.
+                return MergeOutcome::MergedAt(older.0.max(newer.0));
+            }
+            // The row exists after the older operand.
+            Operand::PutIfAbsent { .. } => return MergeOutcome::Unchanged,
             _ => {}
         }
         let (default_row, older_patch) = older_operand.get_parts();
-        let mut older_patch = Cow::Borrowed(older_patch.unwrap_or_default());
-        let mut fill = Cow::Borrowed(older_operand.get_fill());
-        if let newer_fill @ [_, ..] = newer_operand.get_fill() {
-            older_patch = fill_patch(&older_patch, newer_fill).into();
-            fill = fill_row(&fill, newer_fill).into();
-        }
-        match (default_row, &*fill) {
-            (Some(row), []) => Operand::PutIfAbsentAndSetColumns { row, patch: &[] },
-            (None, []) => Operand::SetColumns { patch: &[] },
-            (row, fill) => Operand::Combined {
-                row: row.unwrap_or_default(),
-                fill,
-                patch: &[],
-            },
+        match default_row {
+            Some(row) => Operand::PutIfAbsentAndSetColumns { row, patch: &[] },
+            None => Operand::SetColumns { patch: &[] },
         }
         .encode(output);
         combine_patches(
-            &older_patch,
+            older_patch.unwrap_or_default(),
             newer_operand.get_parts().1.unwrap_or_default(),
             output,
         );
@@ -307,13 +341,25 @@ impl MergeOperator for RowMerger {
     }
 }
 
+#[cold]
+fn combine_conditionally(older: (Lsn, &[u8]), newer: (Lsn, &[u8]), output: &mut Vec<u8>) {
+    let (mut effect, mut created) = (RowEffect::default(), FoldedEntry::default());
+    for (version, operand) in [older, newer] {
+        effect.add_operand(decode_stored(operand), version);
+        let mut folded = FoldedEntry::new(version, EntryValue::Merge(operand));
+        folded.add_older(&RowMerger, created.get_version(), created.get_value());
+        created = folded;
+    }
+    let created_row = created.get_value().into_bytes();
+    effect.encode_operand(created_row.map(|row| (created.get_version(), row)), output);
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
 
     use proptest::collection::{btree_map, vec};
     use proptest::prelude::*;
-    use waybill_store::{EntryValue, FoldedEntry};
 
     use super::*;
     use crate::format::row::{Value, append_column, decode_row};
@@ -341,12 +387,13 @@ mod tests {
     proptest! {
         #[test]
         fn any_grouping_of_a_history_folds_to_its_row(
-            writes in vec((0..15, btree_map(0..8usize, prop::option::of(0..100usize), 0..4)), 1..30),
+            writes in vec((0..20, btree_map(0..8usize, prop::option::of(0..100usize), 0..4)), 1..30),
             group_length in 1..6usize,
         ) {
             let mut entries: Vec<Entry> = vec![(0, EntryValue::Delete)];
             let mut expected: Option<(Lsn, Vec<u8>)> = None;
-            for (version, (kind, lengths)) in (1..).zip(writes) {
+            // The versions of overlapping imports are in any order.
+            for (version, (kind, lengths)) in (1..).map(|index| index * 7 % 31).zip(writes) {
                 let lengths: BTreeMap<usize, Option<usize>> = lengths;
                 let (text, mut patch, mut row, mut patched) = ([b'x'; 100], vec![], vec![], vec![]);
                 for (index, length) in lengths {
@@ -361,15 +408,19 @@ mod tests {
                     (0, _) => (EntryValue::Delete, None),
                     (1, _) => (encode(Operand::SetColumns { patch: &patch }), Some((version, patched))),
                     (12.., _) => {
-                        let old_row = expected.unwrap_or_default().1;
+                        let old_row = expected.clone().unwrap_or_default().1;
                         let columns = BTreeMap::from_iter(decode_row(&row).chain(decode_row(&old_row)));
                         let mut filled = Vec::new();
                         columns.into_iter().for_each(|(id, value)| append_column(&mut filled, id, value));
-                        (encode(Operand::Fill { fill: &row }), Some((version, filled)))
+                        match kind {
+                            12 => (encode(Operand::CreatingFill { fill: &row }), Some((version, filled))),
+                            _ => (encode(Operand::Fill { fill: &row }), expected.map(|old| if old.1 == filled { old } else { (version, filled) })),
+                        }
                     }
                     (2 | 3, _) => (encode(Operand::PutIfAbsent { row: &row }), expected.or(Some((version, row)))),
                     (_, EntryValue::Put(old_row)) if encode_update(old_version, split_trailer(&old_row), &patched, &mut operand, &mut stored) => {
-                        let base = entries[RowMerger.get_base_version(&operand).unwrap() as usize].clone();
+                        let base_version = RowMerger.get_base_version(&operand).unwrap();
+                        let base = entries.iter().find(|entry| entry.0 == base_version).unwrap().clone();
                         let value = EntryValue::Merge(operand);
                         prop_assert_eq!(fold(&[base, (version, value.clone())]), (version, EntryValue::Put(stored)));
                         (value, Some((version, patched)))
@@ -379,7 +430,12 @@ mod tests {
                 entries.push((version, value));
                 let groups: Vec<_> = entries.chunks(group_length).map(fold).collect();
                 let one_by_one = entries.iter().cloned().reduce(|older, newer| fold(&[older, newer])).unwrap();
-                prop_assert_eq!(&fold(&groups), &one_by_one);
+                // The version of a tombstone has no meaning.
+                let get_row = |entry: Entry| entry.1.into_bytes().map(|row| (entry.0, row));
+                prop_assert_eq!(get_row(fold(&groups)), get_row(one_by_one.clone()));
+                prop_assert_eq!(get_row(fold(&entries)), get_row(one_by_one.clone()));
+                let max_version = groups.iter().map(|group| group.0).max();
+                prop_assert!(expected.as_ref().map(|row| row.0) <= max_version);
                 let columns = one_by_one.1.into_bytes().map(|row| (one_by_one.0, split_trailer(&row).0.to_vec()));
                 prop_assert_eq!(&columns, &expected);
             }

@@ -2,9 +2,7 @@
 //! `index << 2 | kind`, followed by a zigzag varint (kind 0), a length and bytes (1) or nothing (2,
 //! null).
 
-use super::row::{
-    Value, append_column, append_value, decode_column, decode_row, split_row, take_value,
-};
+use super::row::{Value, append_column, append_value, decode_row, split_row, take_value};
 use super::{Decoder, FormatError, append_varint};
 
 const NULL_KIND: u64 = 2;
@@ -74,17 +72,6 @@ pub fn fill_row(row: &[u8], fill: &[u8]) -> Vec<u8> {
         decode_row(row).map(|(id, value)| (id, Some(value))),
         &mut output,
     );
-    output
-}
-
-/// Returns `patch` with each assignment of null replaced by that column of the row `fill`.
-pub fn fill_patch(patch: &[u8], mut fill: &[u8]) -> Vec<u8> {
-    let mut output = Vec::with_capacity(patch.len());
-    for (id, value) in decode_patch(patch) {
-        let column;
-        (_, column, fill) = split_row(fill, id);
-        append_assignment(&mut output, (id, value.or(decode_column(column))));
-    }
     output
 }
 

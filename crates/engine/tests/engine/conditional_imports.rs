@@ -114,7 +114,7 @@ fn fill_sets_only_the_columns_that_are_null_at_the_commit() {
         "FILL t a 2 n 5 s new FILL t b 2 n 5 s new FILL t c 1 n 5 FILL t c 2 n 6 s new";
     for is_imported in [false, true] {
         let primary = Primary::create();
-        primary.commit("COMMIT - PUT t a 1 s old PUT t b 1 s old");
+        primary.commit("COMMIT - PUT t a 1 s old PUT t b 1 s old PUT t c 0");
         primary.take_checkpoint();
         let fill = match is_imported {
             true => primary.prepare(&format!(
@@ -135,6 +135,38 @@ fn fill_sets_only_the_columns_that_are_null_at_the_commit() {
 }
 
 #[test]
+fn fill_revives_no_row_and_keeps_the_age_of_a_row_that_it_does_not_change() {
+    const FILLS: &str = "FILL t deleted 1 n 5 FILL t expired 1 n 5 FILL t filled 1 n 5 \
+                         FILL t full 1 n 5 FILL t full 1 s new FILL t unknown 1 n 5";
+    for (is_imported, has_checkpoints) in [(false, false), (true, false), (true, true)] {
+        let primary = Primary::create();
+        let commit = |request: &str| {
+            let lsn = primary.commit(request);
+            has_checkpoints.then(|| primary.take_checkpoint());
+            lsn
+        };
+        commit("COMMIT - PUT t expired 0");
+        let lsn = commit("COMMIT - PUT t deleted 0 PUT t filled 1 s old PUT t full 2 n 1 s old");
+        commit(&format!("TABLE.EXPIRE - t BEFORE {lsn}"));
+        let fill = match is_imported {
+            true => format!("COMMIT - IMPORT {} 1", primary.stage_import(FILLS)),
+            false => format!("COMMIT - {FILLS}"),
+        };
+        commit("COMMIT - DELETE t deleted");
+        commit(&fill);
+        assert_eq!(primary.list_rows(), ["filled=5,old", "full=1,old"]);
+        commit(&format!(
+            "COMMIT - CHECK t full {lsn} CHECK t deleted 0 CHECK t expired 0"
+        ));
+        commit(&format!("TABLE.EXPIRE - t BEFORE {}", lsn + 1));
+        assert_eq!(
+            primary.restart_after_power_loss().list_rows(),
+            ["filled=5,old"]
+        );
+    }
+}
+
+#[test]
 fn fill_in_an_import_is_refused_where_it_would_need_the_row() {
     let primary = Primary::create();
     primary.commit("TABLE.CREATE u a INT b INT c INT d INT e INT REQUIRED 1 e");
@@ -145,9 +177,8 @@ fn fill_in_an_import_is_refused_where_it_would_need_the_row() {
     let long_value = format!("t k 1 s {}", "x".repeat(9000));
     for (operation, expected) in [
         ("u k 3 a 1 b 1 e 1", "composite index composite"),
-        ("u k 1 c 1", "column e is required"),
         (&long_value, "the limit for FILL in an import"),
-        ("u k 3 c 1 d 1 e 1", "OK"),
+        ("u k 2 c 1 d 1", "OK"),
     ] {
         let reply = primary.execute(&format!("IMPORT.PART {import_id} 0 FILL {operation}"));
         assert!(reply.contains(expected), "{reply}");

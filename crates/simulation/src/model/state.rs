@@ -171,6 +171,8 @@ impl State {
                 let mut columns = base.map(|row| row.columns.clone()).unwrap_or_default();
                 columns.extend(patch.iter().cloned());
                 columns.retain(|name, _| !action.get_null_columns().contains(&name.as_str()));
+                // Only an import keeps the values of dropped columns, on which its fills depend.
+                columns.retain(|key, _| naming_lsn != Lsn::MAX || table.column_keys.contains(key));
                 rows.insert(
                     key.clone(),
                     Rc::new(Row {
@@ -195,10 +197,11 @@ impl State {
                 Action::Fill(_) => {
                     let mut columns = columns.clone();
                     columns.retain(|(key, _)| {
-                        row.as_ref()
-                            .is_none_or(|row| !row.columns.contains_key(key))
+                        (row.as_ref()).is_some_and(|row| !row.columns.contains_key(key))
                     });
-                    write_row(row.as_ref(), &columns);
+                    if !columns.is_empty() {
+                        write_row(row.as_ref(), &columns);
+                    }
                 }
                 Action::Return => self.returned_numbers.push(number),
                 Action::Increment(delta) => {

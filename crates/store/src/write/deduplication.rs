@@ -64,7 +64,7 @@ mod tests {
             unreachable!("deduplication folds no operand")
         }
 
-        fn combine(&self, _: &[u8], _: &[u8], _: &mut Vec<u8>) -> MergeOutcome {
+        fn combine(&self, _: (u64, &[u8]), _: (u64, &[u8]), _: &mut Vec<u8>) -> MergeOutcome {
             unreachable!("deduplication folds no operand")
         }
 

@@ -329,10 +329,15 @@ struct Replacement;
 
 impl MergeOperator for Replacement {
     fn apply(&self, _row: Option<&[u8]>, operand: &[u8], output: &mut Vec<u8>) -> MergeOutcome {
-        self.combine(&[], operand, output)
+        self.combine((0, &[]), (0, operand), output)
     }
 
-    fn combine(&self, _older: &[u8], newer: &[u8], output: &mut Vec<u8>) -> MergeOutcome {
+    fn combine(
+        &self,
+        _: (u64, &[u8]),
+        (_, newer): (u64, &[u8]),
+        output: &mut Vec<u8>,
+    ) -> MergeOutcome {
         output.extend_from_slice(newer);
         MergeOutcome::Merged
     }

@@ -208,6 +208,7 @@ impl Fixture {
                         MergeOutcome::Merged => {
                             table.insert(row.key.to_vec(), (row.version, value))
                         }
+                        MergeOutcome::MergedAt(_) => unreachable!("a write has one version"),
                         MergeOutcome::Unchanged => None,
                     }
                 }

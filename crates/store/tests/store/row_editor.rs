@@ -60,7 +60,12 @@ impl MergeOperator for RowEditor {
         outcome
     }
 
-    fn combine(&self, older: &[u8], newer: &[u8], output: &mut Vec<u8>) -> MergeOutcome {
+    fn combine(
+        &self,
+        (_, older): (u64, &[u8]),
+        (_, newer): (u64, &[u8]),
+        output: &mut Vec<u8>,
+    ) -> MergeOutcome {
         let (mut edits, newer) = (decode_edits(older), decode_edits(newer));
         match newer[..] {
             [Edit::PutIfAbsent(_)] => return MergeOutcome::Unchanged,

@@ -9,7 +9,7 @@ use waybill_client::{Client, Columns, ErrorCode, Lsn, Query, Row};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::encoder::RowVec;
-use super::options::ImportOptions;
+use super::options::{IfExists, ImportOptions};
 use crate::ignore_memory_refusal;
 use crate::notation::{format_text, quote_excerpt};
 
@@ -176,6 +176,9 @@ impl<'a> Differences<'a> {
         let Some((mut difference, name_hashes)) = difference else {
             return;
         };
+        if self.options.if_exists == IfExists::Fill && difference.version.is_none() {
+            return;
+        }
         if self.is_update_allowed()
             && !self.tracks_duplicates
             && let Some(version) = difference.version

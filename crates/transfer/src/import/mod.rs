@@ -30,8 +30,8 @@ use waybill_client::{Client, Error, ErrorCode, Import, Lsn, Transaction};
 
 use self::combined_receipts::{CombinedReceipts, read_combined_receipts};
 use self::comparison::{Comparer, Differences};
-use self::options::IfExists;
-pub use self::options::ImportOptions;
+
+pub use self::options::{IfExists, ImportOptions};
 use self::reader::{BatchReader, InputSummary, SharedState};
 use self::receipt::{EarlierImport, Receipt, find_earlier_imports};
 use self::source::Source;
@@ -55,6 +55,8 @@ pub struct ImportReport {
     pub row_count: u64,
     /// Whether an earlier run applied the files, so that this one changed nothing.
     pub is_repeated: bool,
+    /// The mode of the import.
+    pub if_exists: IfExists,
     /// The files that this run left out while it applied others, each with the LSN of its import.
     pub skipped_files: Vec<(PathBuf, Lsn)>,
 }
@@ -68,7 +70,11 @@ impl fmt::Display for ImportReport {
                 "already imported {row_count} rows at LSN {lsn}; a new --run-id imports them again"
             );
         }
-        write!(formatter, "imported {row_count} rows at LSN {lsn}")
+        write!(formatter, "imported {row_count} rows at LSN {lsn}")?;
+        match self.if_exists {
+            IfExists::Fill => formatter.write_str("; a fill has no effect on a key without a row"),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -93,7 +99,10 @@ pub async fn import_files(
             "{NOT_IMPORTED}: table {} has just changed",
             job.table.name
         );
-        (job.required_columns, job.columns_version) = (schema.required_columns, schema.version);
+        job.columns_version = schema.version;
+        if options.if_exists != IfExists::Fill {
+            job.required_columns = schema.required_columns;
+        }
     }
     let describe_file = |job: &Job| format!("{NOT_IMPORTED}: cannot read {}", job.file.display());
     let open_source = |job: &Job| Source::open(&job.file).with_context(|| describe_file(job));
@@ -276,6 +285,7 @@ impl ImportRun<'_> {
                 lsn,
                 row_count,
                 is_repeated: false,
+                if_exists: self.options.if_exists,
                 skipped_files,
             }),
             Err(error) if error.get_code() == Some(ErrorCode::Conflict) => {
@@ -391,6 +401,7 @@ impl ImportRun<'_> {
                 .fold(0, Lsn::max),
             row_count: self.summaries.iter().map(|summary| summary.row_count).sum(),
             is_repeated: true,
+            if_exists: self.options.if_exists,
             skipped_files: Vec::new(),
         })
     }

@@ -105,7 +105,7 @@ pub enum IfExists {
     Merge,
     /// It changes nothing.
     Skip,
-    /// It sets only those columns that are null.
+    /// It sets only those columns that are null, and creates no row.
     Fill,
     /// Nothing is imported.
     Fail,

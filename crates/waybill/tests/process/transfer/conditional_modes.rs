@@ -54,20 +54,24 @@ async fn duplicate_in_a_unique_index_is_not_attributed_to_the_mode() {
 }
 
 #[tokio::test]
-async fn fill_loses_no_update_since_its_export() {
+async fn fill_undoes_no_update_or_deletion_since_its_export() {
     let fixture = Fixture::start().await;
     let client = &fixture.client;
     fixture
-        .run_with_input("import t -", b"key,n\na,1\nb,2\n")
+        .run_with_input("import t -", b"key,n\na,1\nb,2\nc,3\n")
         .expect_status(0);
     client.add_column("t", "copy", Int).await.unwrap();
     client
         .create_index("t", "by_copy", &["copy"])
         .await
         .unwrap();
-    let file = b"key,copy\na,1\nb,2\nc,\n";
+    let file = b"key,copy\na,1\nb,2\nc,3\n";
     client
-        .commit(Transaction::new().update("t", "b", &[("n", 9.into()), ("copy", 9.into())]))
+        .commit(
+            Transaction::new()
+                .update("t", "b", &[("n", 9.into()), ("copy", 9.into())])
+                .delete("t", "c"),
+        )
         .await
         .unwrap();
     fixture
@@ -75,7 +79,7 @@ async fn fill_loses_no_update_since_its_export() {
         .expect_status(0);
     assert_eq!(
         fixture.run("export t").expect_status(0).stdout,
-        "key,n,copy\na,1,1\nb,9,9\nc,,\n"
+        "key,n,copy\na,1,1\nb,9,9\n"
     );
     client.list_tables().await.unwrap();
     let rows: Vec<Row> = client
