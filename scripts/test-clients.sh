@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Lints all Python, JavaScript and Go. Then tests the Python client, installed from its wheel, the
+# Lints all Python, JavaScript, Go and Java. Then tests the Python client, installed from its wheel, the
 # examples and the tutorial against a debug build. Arguments are passed on to pytest.
 # It installs what is missing; the Go example uses Debian's and Ubuntu's package of Redigo.
 set -euo pipefail
@@ -11,6 +11,7 @@ install_stock_clients
 python3 -c 'import ensurepip' 2>/dev/null || install_package python3-venv python3 python python3
 has_command npm || install_package npm npm npm npm
 has_command go || install_package golang-go golang go go
+has_command checkstyle || install_package checkstyle checkstyle checkstyle checkstyle
 export GO111MODULE=off GOPATH=/usr/share/gocode
 redigo=golang-github-gomodule-redigo
 [[ -d $GOPATH/src/github.com/gomodule/redigo ]] ||
@@ -30,6 +31,8 @@ ruff format --check
 ruff check
 mypy --strict clients/python/src examples/python
 npm run --silent --prefix examples/node lint
-gofmt -d examples/go | diff /dev/null -
+gofmt -d examples | diff /dev/null -
 go vet ./examples/go/...
+# Google's rules only warn, so any finding must fail here.
+checkstyle -c /google_checks.xml examples/jedis | diff - <(printf 'Starting audit...\nAudit done.\n')
 pytest clients/python/tests "$@"

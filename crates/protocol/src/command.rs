@@ -108,7 +108,12 @@ pub enum Command<'a> {
     Ping(Option<&'a [u8]>),
     Echo(&'a [u8]),
     Quit,
-    SetClientAttribute,
+    DescribeRole,
+    QuerySentinel(crate::SentinelRequest<'a>),
+    ChangeSubscriptions(crate::SubscriptionChange<'a>),
+    SetClientAttribute {
+        library_name: Option<&'a [u8]>,
+    },
     SetClientName(&'a [u8]),
     ListClients,
     KillClient {
@@ -230,7 +235,16 @@ impl<'a> Command<'a> {
             // Stock clients pass section names and subcommands, which all get the same reply.
             CommandKind::Info => return Ok(Self::Info),
             CommandKind::DescribeCommands => return Ok(Self::DescribeCommands),
-            CommandKind::SetClientAttribute => return Ok(Self::SetClientAttribute),
+            CommandKind::SetClientAttribute => {
+                let is_library_name = arguments.take_if_keyword("LIB-NAME");
+                let library_name = arguments.next().filter(|_| is_library_name);
+                return Ok(Self::SetClientAttribute { library_name });
+            }
+            CommandKind::DescribeRole => Self::DescribeRole,
+            CommandKind::QuerySentinel => Self::QuerySentinel(arguments.take_sentinel_request()?),
+            CommandKind::ChangeSubscriptions => {
+                return (arguments.take_subscription_change()).map(Self::ChangeSubscriptions);
+            }
             CommandKind::DisableReplies => return Ok(Self::DisableReplies),
             CommandKind::SetClientName => Self::SetClientName(arguments.take_bytes("name")?),
             CommandKind::ListClients => Self::ListClients,
@@ -305,7 +319,7 @@ impl<'a> Command<'a> {
 
 impl<'a> Arguments<'a> {
     /// Takes the name of a command, and that of its subcommand if they differ in their role. The name
-    /// of a schema command remains.
+    /// of a schema or subscription command remains.
     #[inline]
     pub fn take_command_kind(&mut self) -> Result<CommandKind, Error> {
         let request = self.clone();
@@ -329,6 +343,12 @@ impl<'a> Arguments<'a> {
             b"REPAIR.READ" => CommandKind::ReadForRepair,
             b"DB.CHECKPOINT" => CommandKind::Checkpoint,
             b"INFO" => CommandKind::Info,
+            b"ROLE" => CommandKind::DescribeRole,
+            b"SENTINEL" => CommandKind::QuerySentinel,
+            b"SUBSCRIBE" | b"PSUBSCRIBE" | b"UNSUBSCRIBE" | b"PUNSUBSCRIBE" => {
+                *self = request;
+                CommandKind::ChangeSubscriptions
+            }
             b"COMMAND" => CommandKind::DescribeCommands,
             b"SLOWLOG" => CommandKind::ListSlowRequests,
             b"BACKUP.REPORT" => CommandKind::ReportBackup,

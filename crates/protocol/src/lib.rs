@@ -16,6 +16,7 @@ mod reply;
 mod request;
 mod schema;
 mod schema_command;
+mod sentinel;
 mod value;
 
 pub use arguments::{Arguments, OwnedArguments, parse_integer};
@@ -35,4 +36,5 @@ pub use reply::{ProtocolVersion, ReplyWriter, UnsizedArray};
 pub use request::{FramingError, Parsed, RequestParser, encode_command, encode_request};
 pub use schema::{Column, LogMode, TableDefinition};
 pub use schema_command::{SCHEMA_VERSION_FIELD, SchemaAction, SchemaCommand};
+pub use sentinel::{SentinelQuery, SentinelRequest, SubscriptionChange};
 pub use value::{ColumnType, Timestamp, Value, ValueError, ValueText};

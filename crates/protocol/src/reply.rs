@@ -135,6 +135,14 @@ impl<'a> ReplyWriter<'a> {
         self.write_header(b'*', length as u64);
     }
 
+    /// Starts a message that answers no request, which is an array in RESP2.
+    pub fn begin_push(&mut self, length: usize) {
+        match self.version {
+            ProtocolVersion::Resp2 => self.begin_array(length),
+            ProtocolVersion::Resp3 => self.write_header(b'>', length as u64),
+        }
+    }
+
     /// Starts an array whose length is not known yet. Its elements are not moved afterwards if
     /// the length has as many digits as `expected_length`.
     #[inline]

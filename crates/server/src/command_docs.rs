@@ -103,6 +103,12 @@ const COMMANDS: &[(&str, &str)] = &[
         "lsn: tells the node that a backup has reached an LSN",
     ),
     ("info", "describes the node"),
+    ("role", "returns the node's role as Redis would"),
+    (
+        "sentinel",
+        "subcommand [cluster_name]: names the primary or the followers, for Redis drivers",
+    ),
+    ("subscribe", "+switch-master: reports each new primary"),
     (
         "hello",
         "[2|3] [AUTH user password]: selects the protocol version",

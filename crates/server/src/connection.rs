@@ -176,7 +176,11 @@ async fn run_requests(
                 if input.get_length() == 0 {
                     turn_bytes = 0;
                 }
-                if !session.transport.receive(&mut input).await? {
+                let is_open = match session.has_subscriptions() && input.get_length() == 0 {
+                    true => Box::pin(session.receive_or_publish(&mut input)).await?,
+                    false => session.transport.receive(&mut input).await?,
+                };
+                if !is_open {
                     return Ok(Disposition::Close);
                 }
             }

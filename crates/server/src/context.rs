@@ -23,6 +23,7 @@ use crate::process_memory::ProcessMemory;
 use crate::read::{BlockingReads, ReadAdmission};
 use crate::resources::{MIN_MEMORY_LIMIT_BYTES, ResourceLimits};
 use crate::security::Security;
+use crate::sentinel::Sentinel;
 use crate::slow_log::SlowLog;
 use crate::snapshots::Snapshots;
 use crate::write_stall::WriteStallMonitor;
@@ -49,6 +50,7 @@ pub struct ServerContext {
     pub snapshots: Snapshots,
     /// Slow reads of an earlier LSN must end. It is 0 unless memtables take too much memory.
     min_read_lsn: AtomicU64,
+    pub sentinel: Sentinel,
     pub slow_log: SlowLog,
     pub commit_stages: StageStatistics,
     pub write_stall: WriteStallMonitor,
@@ -85,6 +87,7 @@ impl ServerContext {
             read_admission: ReadAdmission::new(),
             commit_stages: StageStatistics::default(),
             slow_log: SlowLog::new(options.http.slow_log_threshold),
+            sentinel: Sentinel::default(),
             write_stall: WriteStallMonitor::default(),
             deletion_log: DeletionLog::default(),
             last_backup: Mutex::default(),

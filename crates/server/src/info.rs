@@ -9,11 +9,15 @@ use crate::context::ServerContext;
 use crate::health::Health;
 
 /// Returns the `name:value` lines of `INFO`.
-pub fn format_info(context: &ServerContext) -> String {
+pub fn format_info(context: &ServerContext, has_redis_role_names: bool) -> String {
     let status = context.node.get_status();
     list_info_fields(context, &status, &Health::assess(context, &status))
         .iter()
-        .map(|(name, value)| format!("{name}:{value}\r\n"))
+        .map(|(name, value)| match (&**name, &**value) {
+            ("role", "primary") if has_redis_role_names => "role:master\r\n".to_owned(),
+            ("role", _) if has_redis_role_names => "role:slave\r\n".to_owned(),
+            _ => format!("{name}:{value}\r\n"),
+        })
         .collect()
 }
 

@@ -26,11 +26,13 @@ mod listener;
 mod memory_governor;
 mod options;
 mod output_buffer;
+mod pattern;
 mod process_memory;
 mod read;
 mod reply_queue;
 mod resources;
 mod security;
+mod sentinel;
 mod session;
 mod slow_log;
 mod snapshots;
@@ -216,6 +218,7 @@ pub fn run_server(
             never = context.expire_snapshots() => match never {},
             never = reloader.maintain_credentials(&context, &connector) => match never {},
             never = table_repair::repair_tables(&context, &connector) => match never {},
+            never = context.sentinel.run_tasks(&context, &connector) => match never {},
             never = govern_memory(&node, memory_plan, release_free_heap) => match never {},
             error = node.wait_for_failure() => Err(error.into()),
             _ = interrupt.recv() => Ok(()),

@@ -86,6 +86,9 @@ impl Role {
             | CommandKind::OpenSnapshot
             | CommandKind::CloseSnapshot
             | CommandKind::Info
+            | CommandKind::DescribeRole
+            | CommandKind::QuerySentinel
+            | CommandKind::ChangeSubscriptions
             | CommandKind::Ping
             | CommandKind::Echo
             | CommandKind::SetClientAttribute

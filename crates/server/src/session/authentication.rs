@@ -53,7 +53,9 @@ impl Session<'_> {
             | (
                 _,
                 Command::Info
-                | Command::SetClientAttribute
+                | Command::DescribeRole
+                | Command::QuerySentinel(_)
+                | Command::SetClientAttribute { .. }
                 | Command::SetClientName(_)
                 | Command::DescribeCommands,
             ) => Ok(()),

@@ -7,6 +7,7 @@
 mod authentication;
 mod cluster;
 mod compatibility;
+mod discovery;
 mod feed;
 mod feed_epochs;
 mod indexes;
@@ -24,6 +25,7 @@ use waybill_protocol::{Arguments, Command, Error, ErrorCode, Hello, OwnedArgumen
 use waybill_replication::{AdminCommand, PromoteOptions};
 
 use self::compatibility::UnsupportedModes;
+use self::discovery::Discovery;
 use crate::clients::Slot;
 use crate::command_docs::write_command_docs;
 use crate::context::ServerContext;
@@ -66,6 +68,9 @@ pub struct Session<'a> {
     pub slot: &'a mut Slot,
     role: Role,
     modes: UnsupportedModes,
+    discovery: Option<Box<Discovery>>,
+    /// ioredis closes a connection from a Sentinel unless `role` in `INFO` is `master` or `slave`.
+    needs_redis_role_names: bool,
     /// Commits that are parsed but not submitted. No later reply may be queued before they are.
     commits: Option<(Arc<Database>, CommitBatch)>,
     /// The queries of reads that are parsed but not answered. The same holds for them.
@@ -80,12 +85,14 @@ impl<'a> Session<'a> {
             slot,
             role: context.get_security().get_initial_role(),
             modes: UnsupportedModes::default(),
+            discovery: None,
+            needs_redis_role_names: false,
             commits: None,
             reads: Vec::new(),
         }
     }
 
-    /// Executes a request and queues exactly one reply.
+    /// Executes a request and queues exactly one reply, or one per channel of a subscription.
     pub async fn execute(&mut self, request: Arguments<'_>) -> io::Result<Disposition> {
         if !self.transport.has_capacity() {
             self.end_turn().await?;
@@ -239,7 +246,7 @@ impl<'a> Session<'a> {
             Command::Checkpoint => self.take_checkpoint().await?,
             Command::Info => {
                 self.wait_for_writes().await?;
-                let info = format_info(self.context);
+                let info = format_info(self.context, self.needs_redis_role_names);
                 self.get_writer().write_bytes(info.as_bytes());
             }
             Command::Hello(hello) => self.negotiate_protocol(hello).await?,
@@ -247,15 +254,21 @@ impl<'a> Session<'a> {
                 self.authenticate(&credentials)?;
                 self.get_writer().write_status("OK");
             }
-            Command::Ping(None) => self.get_writer().write_status("PONG"),
-            Command::Ping(Some(message)) | Command::Echo(message) => {
-                self.get_writer().write_bytes(message)
-            }
+            Command::Ping(message) => self.answer_ping(message),
+            Command::Echo(message) => self.get_writer().write_bytes(message),
+            Command::DescribeRole => self.describe_role(),
+            Command::QuerySentinel(request) => self.answer_sentinel_request(request).await?,
+            Command::ChangeSubscriptions(change) => self.change_subscriptions(change)?,
             Command::DescribeCommands => write_command_docs(&mut self.get_writer()),
-            Command::SetClientAttribute
-            | Command::BeginMulti
-            | Command::DiscardMulti
-            | Command::SelectDatabase { .. } => self.get_writer().write_status("OK"),
+            Command::SetClientAttribute { library_name } => {
+                if let Some(name) = library_name {
+                    self.needs_redis_role_names = name.starts_with(b"ioredis");
+                }
+                self.get_writer().write_status("OK");
+            }
+            Command::BeginMulti | Command::DiscardMulti | Command::SelectDatabase { .. } => {
+                self.get_writer().write_status("OK")
+            }
             Command::ExecuteMulti => unreachable!("UnsupportedModes refuses every EXEC"),
             // The client would take each later reply for that of another request.
             Command::DisableReplies => {

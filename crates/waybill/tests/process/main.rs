@@ -30,6 +30,7 @@ mod repair;
 mod repair_sources;
 mod returns;
 mod rust_client;
+mod sentinel;
 mod settings;
 mod stock_clients;
 mod stored_damage;

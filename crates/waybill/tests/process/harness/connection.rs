@@ -43,7 +43,7 @@ impl Connection {
         assert_eq!(self.receive(), "EOF");
     }
 
-    /// Returns the next reply, with arrays in `[]` and maps in `{}`, or `EOF`.
+    /// Returns the next reply, with arrays in `[]`, pushes in `<>` and maps in `{}`, or `EOF`.
     pub fn receive(&mut self) -> String {
         let mut line = String::new();
         if self.0.read_line(&mut line).unwrap_or(0) == 0 {
@@ -58,6 +58,7 @@ impl Connection {
         };
         match (marker, text.parse::<usize>()) {
             ("*", Ok(length)) => format!("[{}]", receive_elements(length)),
+            (">", Ok(length)) => format!("<{}>", receive_elements(length)),
             ("%", Ok(length)) => format!("{{{}}}", receive_elements(2 * length)),
             ("$", Ok(length)) => {
                 let mut bytes = vec![0; length + 2];
