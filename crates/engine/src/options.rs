@@ -10,6 +10,9 @@ use crate::MemoryPlan;
 /// With more, the serial decoding of the frames would dominate a step.
 const MAX_INSERT_THREAD_COUNT: usize = 4;
 
+/// Enough for two threads.
+const MIN_QUEUED_ROW_COUNT: usize = 512;
+
 /// Settings of a [`crate::Database`].
 #[derive(Clone, Debug)]
 pub struct DatabaseOptions {
@@ -17,8 +20,10 @@ pub struct DatabaseOptions {
     pub memory_limit_bytes: u64,
     /// The number of table files that stay open.
     pub descriptor_limit: u64,
-    /// The most threads that insert the rows of one replay step, and that run one step of a long merge.
+    /// The most threads that insert replayed rows, and that run one step of a long merge.
     pub insert_thread_count: usize,
+    /// From this many rows in a step on, replay continues while they are inserted.
+    pub min_queued_row_count: usize,
     /// Log kept for followers and feed consumers, beyond what recovery needs.
     pub log_retention_bytes: u64,
     /// Newer log is also kept, while it is smaller than the free disk space.
@@ -55,6 +60,7 @@ impl Default for DatabaseOptions {
             memory_limit_bytes: 4 << 30,
             descriptor_limit: StoreOptions::default().descriptor_limit,
             insert_thread_count: (core_count / 2).clamp(1, MAX_INSERT_THREAD_COUNT),
+            min_queued_row_count: MIN_QUEUED_ROW_COUNT,
             log_retention_bytes: 4 << 30,
             log_retention_time: Duration::from_secs(120),
             log_retention_store_fraction: 0.0,
@@ -83,6 +89,7 @@ impl DatabaseOptions {
             descriptor_limit: self.descriptor_limit,
             disk_reserve_bytes: self.disk_reserve_bytes,
             insert_thread_count: self.insert_thread_count,
+            min_queued_row_count: self.min_queued_row_count,
             // Each holds the key hashes of its file, and a buffer for each input.
             merge_thread_count: match self.get_memory_plan().is_large() {
                 true => self.insert_thread_count,

@@ -35,9 +35,11 @@ pub struct StoreOptions {
     pub staging_bytes: u64,
     /// The staged size up to which a commit copies the rows instead of adding layers.
     pub staging_copy_bytes: u64,
-    /// The most threads that insert one batch of rows, including the writer's. The memory that the
-    /// memtables take, and so the timing of checkpoints, depends on it.
+    /// The most threads that insert rows, including the writer's. With more than one, the memory that
+    /// the memtables take, and so the LSN of each checkpoint, depends on timing.
     pub insert_thread_count: usize,
+    /// From this many rows on, the writer queues their inserts instead of waiting for them.
+    pub min_queued_row_count: usize,
     /// The most threads of one step of a long merge. With more than one, file numbers depend on timing.
     pub merge_thread_count: usize,
     /// The length at which a file is finished. One compaction step writes about one file.
@@ -71,6 +73,7 @@ impl StoreOptions {
             staging_bytes,
             staging_copy_bytes: (staging_bytes / 8).min(MIB),
             insert_thread_count: 1,
+            min_queued_row_count: usize::MAX,
             merge_thread_count: 1,
             file_bytes: (memory_limit_bytes / 4).min(128 * MIB),
             descriptor_limit: DEFAULT_DESCRIPTOR_LIMIT,

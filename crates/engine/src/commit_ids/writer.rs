@@ -305,16 +305,14 @@ impl RowBuffer {
     }
 
     fn write_to(self, writer: &mut StoreWriter<Catalog>, commit_lsn: Lsn) {
-        let rows = self
-            .rows
-            .into_iter()
-            .map(|(table, version, key, value)| RowWrite {
+        for (table, version, key, value) in self.rows {
+            writer.add_row(RowWrite {
                 table,
                 key: &self.bytes[key],
                 value: EntryValue::Put(&self.bytes[value]),
                 version,
                 commit_lsn,
             });
-        writer.write_rows(&rows.collect::<Vec<_>>());
+        }
     }
 }

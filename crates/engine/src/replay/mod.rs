@@ -35,36 +35,12 @@ use imports::Chunk;
 pub use imports::{ImportStager, MAX_STAGING_BACKLOG_BYTES};
 pub use state::{CheckpointMetadata, CommitIdExpiry, Epoch, ReplayState};
 
-/// Only sizes a buffer.
-const TYPICAL_RECORD_BYTES: usize = 48;
-
-/// Rows of consecutive commits, collected so that the store can overlap their cache misses.
-#[derive(Default)]
-struct PendingRows<'a> {
-    rows: Vec<RowWrite<'a>>,
-    max_value_bytes: u64,
-    /// An upper bound of the rows that the store copies to fold the operands among `rows`.
-    max_copy_bytes: u64,
-}
-
-impl<'a> PendingRows<'a> {
-    #[inline]
-    fn add_row(&mut self, row: RowWrite<'a>, writer: &StoreWriter<Catalog>) {
-        self.max_value_bytes = self.max_value_bytes.max(row.value.get_length() as u64);
-        if row.value.is_operand() {
-            self.max_copy_bytes +=
-                (writer.get_max_value_bytes(row.table)).max(self.max_value_bytes);
-        }
-        self.rows.push(row);
-    }
-
-    fn write_to(&mut self, writer: &mut StoreWriter<Catalog>) {
-        if !self.rows.is_empty() {
-            writer.write_rows(&self.rows);
-            self.rows.clear();
-            (self.max_value_bytes, self.max_copy_bytes) = (0, 0);
-        }
-    }
+/// Where a step ends, once it has applied a frame.
+#[derive(Clone, Copy)]
+struct StepLimit {
+    /// The frame before the step.
+    previous_lsn: Lsn,
+    unsealed_bytes: u64,
 }
 
 /// The result of [`Replayer::apply_batches`].
@@ -72,7 +48,7 @@ pub struct ReplayProgress {
     pub applied: Vec<FrameBatch>,
     /// The frames that the next step must begin with.
     pub remaining: Vec<FrameBatch>,
-    /// The memory that the store has gained.
+    /// The memory that the store has gained, with an estimate for the queued inserts.
     pub memory_bytes: u64,
 }
 
@@ -146,22 +122,20 @@ impl Replayer {
         batches: Vec<FrameBatch>,
         budget_bytes: u64,
     ) -> Result<ReplayProgress, StorageError> {
-        let length: usize = batches.iter().map(FrameBatch::get_length).sum();
-        let mut pending = PendingRows {
-            rows: Vec::with_capacity(length / TYPICAL_RECORD_BYTES),
-            ..PendingRows::default()
+        let initial_bytes = self.estimate_unsealed_bytes();
+        let limit = StepLimit {
+            previous_lsn: self.position.lsn,
+            unsealed_bytes: self.writer.get_unsealed_bytes() + budget_bytes,
         };
-        let initial_bytes = self.writer.get_unsealed_bytes();
-        let limit_bytes = initial_bytes + budget_bytes;
         let mut complete_count = 0;
         while let Some(batch) = batches.get(complete_count)
-            && self.apply_batch(batch, &mut pending, limit_bytes)?
+            && self.apply_batch(batch, limit)?
         {
             complete_count += 1;
         }
-        pending.write_to(&mut self.writer);
         self.id_writer
             .write_to(&mut self.writer, self.state.commit_lsn);
+        self.writer.start_inserts();
         let mut applied = batches;
         let mut remaining = applied.split_off(complete_count);
         if let Some(batch) = remaining.first_mut() {
@@ -172,10 +146,7 @@ impl Replayer {
         let progress = ReplayProgress {
             applied,
             remaining,
-            memory_bytes: self
-                .writer
-                .get_unsealed_bytes()
-                .saturating_sub(initial_bytes),
+            memory_bytes: self.estimate_unsealed_bytes().saturating_sub(initial_bytes),
         };
         self.bytes_since_checkpoint += progress.get_frame_bytes();
         Ok(progress)
@@ -187,27 +158,30 @@ impl Replayer {
             .prepare_publication(self.state.commit_lsn, &self.state.catalog)
     }
 
-    /// Returns `false` if it has stopped before a frame, because the unsealed writes exceed `limit_bytes`.
-    fn apply_batch<'a>(
-        &mut self,
-        batch: &'a FrameBatch,
-        pending: &mut PendingRows<'a>,
-        limit_bytes: u64,
-    ) -> Result<bool, StorageError> {
+    /// Returns an upper bound of the memory of the writes since the last checkpoint began.
+    #[inline]
+    fn estimate_unsealed_bytes(&self) -> u64 {
+        self.writer.get_unsealed_bytes() + self.writer.get_uninserted_bytes()
+    }
+
+    /// Returns `false` if it has stopped before a frame, because the step has reached `limit`.
+    fn apply_batch(&mut self, batch: &FrameBatch, limit: StepLimit) -> Result<bool, StorageError> {
         assert_eq!(
             batch.get_previous(),
             self.position,
             "the batch must continue the replayed log"
         );
         for frame in batch.iter() {
-            if self.writer.get_unsealed_bytes() + pending.max_copy_bytes > limit_bytes {
-                pending.write_to(&mut self.writer);
-                if self.writer.get_unsealed_bytes() > limit_bytes {
+            if self.estimate_unsealed_bytes() > limit.unsealed_bytes
+                && self.position.lsn > limit.previous_lsn
+            {
+                self.writer.finish_inserts();
+                if self.writer.get_unsealed_bytes() > limit.unsealed_bytes {
                     return Ok(false);
                 }
             }
             if frame.lsn > self.state.position.lsn {
-                self.apply_frame(&frame, pending)
+                self.apply_frame(&frame)
                     .map(|()| self.state.position = frame.get_position())
             } else {
                 self.restage_frame(&frame)
@@ -281,14 +255,10 @@ impl Replayer {
     }
 
     #[inline]
-    fn apply_frame<'a>(
-        &mut self,
-        frame: &Frame<'a>,
-        pending: &mut PendingRows<'a>,
-    ) -> Result<(), FormatError> {
+    fn apply_frame(&mut self, frame: &Frame<'_>) -> Result<(), FormatError> {
         match Payload::decode(frame)? {
             Payload::Commit { header, records } => {
-                self.apply_commit(frame.lsn, &header, records, pending)?;
+                self.apply_commit(frame.lsn, &header, records)?;
             }
             Payload::CommitChunk(chunk) => match &mut self.large_commit {
                 Some(commit) => commit.add_chunk(frame, chunk),
@@ -361,12 +331,11 @@ impl Replayer {
     }
 
     #[inline]
-    fn apply_commit<'a>(
+    fn apply_commit(
         &mut self,
         lsn: Lsn,
-        header: &CommitHeader<'a>,
-        records: &'a [u8],
-        pending: &mut PendingRows<'a>,
+        header: &CommitHeader<'_>,
+        records: &[u8],
     ) -> Result<(), FormatError> {
         let chunks = self.large_commit.as_ref().map(|commit| &commit.chain);
         Chain::check_summary(chunks, header.chunks)?;
@@ -374,16 +343,14 @@ impl Replayer {
             let chain = self.close_import(summary.first_lsn)?;
             Chain::check_summary(Some(&chain), header.import)?;
             let staging = self.stager.finish_import(summary.first_lsn)?;
-            pending.write_to(&mut self.writer);
             self.writer.commit_staging(staging, lsn);
         }
         if let Some(commit) = self.large_commit.take() {
-            pending.write_to(&mut self.writer);
             self.apply_large_commit(commit, lsn)?;
         }
         let mut decoder = Decoder(records);
         while !decoder.0.is_empty() {
-            self.apply_record(Record::decode(&mut decoder)?, lsn, lsn, pending)?;
+            self.apply_record(Record::decode(&mut decoder)?, lsn, lsn)?;
         }
         if let Some((id, fingerprint)) = header.id {
             match header.conflict_index {
@@ -405,23 +372,20 @@ impl Replayer {
         let mut reader = RecordReader::default();
         for (version, chunk) in commit.chunks {
             let mut records = reader.read_chunk(&chunk);
-            let mut rows = PendingRows::default();
             while let Some(record) = records.read_record()? {
-                self.apply_record(record, version, lsn, &mut rows)?;
+                self.apply_record(record, version, lsn)?;
             }
-            rows.write_to(&mut self.writer);
         }
         reader.check_end()
     }
 
     /// Applies a record that ends in the frame at `version`.
     #[inline]
-    fn apply_record<'a>(
+    fn apply_record(
         &mut self,
-        record: Record<'a>,
+        record: Record<'_>,
         version: Lsn,
         commit_lsn: Lsn,
-        pending: &mut PendingRows<'a>,
     ) -> Result<(), FormatError> {
         match record {
             Record::Row { table, .. } | Record::DeleteRange { table, .. }
@@ -439,14 +403,13 @@ impl Replayer {
                     version,
                     commit_lsn,
                 };
-                pending.add_row(row, &self.writer);
+                self.writer.add_row(row);
             }
             Record::DeleteRange {
                 table,
                 from,
                 before,
             } => {
-                pending.write_to(&mut self.writer);
                 self.writer.delete_range(table, from, before, commit_lsn);
             }
             Record::IndexEntry { index, key, value } => {
@@ -462,13 +425,12 @@ impl Replayer {
                     version,
                     commit_lsn,
                 };
-                pending.add_row(row, &self.writer);
+                self.writer.add_row(row);
             }
             Record::ReturnedValues(values) => {
                 self.id_writer.add_returned_values(values, commit_lsn)
             }
             Record::Schema(change) => {
-                pending.write_to(&mut self.writer);
                 self.apply_schema_change(&change, commit_lsn)?;
             }
         }

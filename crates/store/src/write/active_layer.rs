@@ -2,91 +2,87 @@
 
 use std::sync::Arc;
 
-use waybill_memtable::{Entry, Partition};
+use parking_lot::Mutex;
+use waybill_memtable::{Memtable, MemtableWriter};
 
+use super::flush::OpenMemtable;
+use super::insert_job::MemtableTarget;
+use super::row_buffer::{BufferLengths, RowBuffer};
 use crate::SequenceNumber;
 use crate::key::KeyRange;
-use crate::layer::Layer;
+use crate::layer::{Layer, LayerSlot};
 use crate::range_tombstones::RangeTombstones;
 use crate::read::iterator_options::IteratorOptions;
 use crate::read::merging_iterator::MergingIterator;
-use crate::row_cache::TableCache;
 use crate::state::Edit;
-use crate::write::flush::OpenMemtable;
-
-/// A part of an insert that any thread can run.
-pub(super) enum InsertTask<'a> {
-    Memtable(Partition<'a>, &'a RangeTombstones),
-    Cache(&'a TableCache, &'a [Entry<'a>]),
-}
-
-impl InsertTask<'_> {
-    pub fn get_entry_count(&self) -> usize {
-        match self {
-            Self::Memtable(partition, _) => partition.get_entry_count(),
-            Self::Cache(_, entries) => entries.len(),
-        }
-    }
-
-    pub fn run(self) {
-        match self {
-            Self::Memtable(partition, range_tombstones) => partition.insert(&|entry| {
-                (range_tombstones.find_covering(entry.key))
-                    .is_some_and(|fragment| entry.sequence_number < fragment.sequence)
-            }),
-            Self::Cache(cache, entries) => cache.apply_writes(entries),
-        }
-    }
-}
 
 pub(super) struct ActiveLayer {
-    pub memtable: OpenMemtable,
-    cache: Arc<TableCache>,
+    /// Shared with the unfinished inserts.
+    writer: Arc<Mutex<MemtableWriter>>,
+    memtable: Arc<Memtable>,
+    slot: Arc<LayerSlot>,
     /// Includes the unpublished ones, which the slot does not have.
     range_tombstones: RangeTombstones,
-    /// The sequence number of the newest entry, or 0.
+    /// The sequence number of the newest entry, or 0. The next two fields also count unfinished inserts.
     last_entry_sequence: SequenceNumber,
+    max_value_bytes: u64,
+    last_buffer_lengths: BufferLengths,
 }
 
 impl ActiveLayer {
-    pub fn new(memtable: OpenMemtable, cache: Arc<TableCache>) -> Self {
+    pub fn new(OpenMemtable { writer, slot }: OpenMemtable) -> Self {
         Self {
-            memtable,
-            cache,
+            memtable: writer.get_memtable().clone(),
+            writer: Arc::new(Mutex::new(writer)),
+            slot,
             range_tombstones: RangeTombstones::default(),
             last_entry_sequence: SequenceNumber::ZERO,
+            max_value_bytes: 0,
+            last_buffer_lengths: BufferLengths::default(),
         }
     }
 
-    pub fn get_memory_bytes(&self) -> u64 {
-        self.memtable.get_memory_bytes() + self.range_tombstones.get_memory_bytes()
-    }
-
-    /// Returns independent tasks that insert `entries`, with up to `partition_count` for the memtable.
-    /// [`Self::finish_insert`] must follow them.
-    pub fn plan_insert<'a>(
-        &'a mut self,
-        entries: &'a [Entry<'a>],
-        partition_count: usize,
-    ) -> impl Iterator<Item = InsertTask<'a>> {
-        let partitions = self.memtable.writer.split_batch(entries, partition_count);
-        let range_tombstones = &self.range_tombstones;
-        (partitions.map(|partition| InsertTask::Memtable(partition, range_tombstones)))
-            .chain([InsertTask::Cache(&self.cache, entries)])
-    }
-
-    /// Returns whether the range tombstones have changed.
-    pub fn finish_insert(&mut self, entries: &[Entry<'_>]) -> bool {
-        if let Some(entry) = entries.last() {
-            self.last_entry_sequence = entry.sequence_number;
+    /// All inserts must have ended.
+    pub fn into_memtable(self) -> OpenMemtable {
+        let writer = Arc::into_inner(self.writer).expect("no insert has the memtable");
+        OpenMemtable {
+            writer: writer.into_inner(),
+            slot: self.slot,
         }
+    }
+
+    pub fn get_range_tombstone_bytes(&self) -> u64 {
+        self.range_tombstones.get_memory_bytes()
+    }
+
+    /// Returns a buffer for the next rows.
+    pub fn create_buffer(&self) -> RowBuffer {
+        let max_value_bytes = self.memtable.get_max_value_bytes();
+        RowBuffer::new(
+            self.last_buffer_lengths,
+            self.max_value_bytes.max(max_value_bytes),
+        )
+    }
+
+    /// Must precede the insert of `rows`. Returns whether the range tombstones have changed.
+    pub fn record_rows(&mut self, rows: &RowBuffer) -> bool {
+        self.last_entry_sequence = rows.get_last_sequence().expect("a buffer has a row");
+        self.max_value_bytes = rows.max_value_bytes;
+        self.last_buffer_lengths = rows.get_lengths();
         let mut has_changed = false;
         if !self.range_tombstones.is_empty() {
-            for entry in entries.iter().filter(|entry| !entry.value.is_tombstone()) {
+            for entry in (rows.iter_entries()).filter(|entry| !entry.value.is_tombstone()) {
                 has_changed |= self.range_tombstones.record_row(entry.key);
             }
         }
         has_changed
+    }
+
+    pub fn create_target(&self) -> MemtableTarget {
+        MemtableTarget {
+            writer: self.writer.clone(),
+            range_tombstones: self.range_tombstones.clone(),
+        }
     }
 
     /// Hides the entries in the range that have a lower sequence number.
@@ -98,7 +94,7 @@ impl ActiveLayer {
 
     /// Returns whether the layer has a row in `range` that none of its range tombstones hides.
     pub fn has_row_in(&self, range: KeyRange<'_>) -> bool {
-        let memtable = self.memtable.writer.get_memtable().clone();
+        let memtable = self.memtable.clone();
         let layers = [Layer::Memory(memtable, self.range_tombstones.clone())];
         let iterator = MergingIterator::open(&layers, IteratorOptions::in_memory(range));
         let mut iterator = iterator.expect("a memtable needs no I/O");
@@ -112,6 +108,6 @@ impl ActiveLayer {
     }
 
     pub fn create_range_tombstone_edit(&self) -> Edit {
-        Edit::SetRangeTombstones(self.memtable.slot.clone(), self.range_tombstones.clone())
+        Edit::SetRangeTombstones(self.slot.clone(), self.range_tombstones.clone())
     }
 }

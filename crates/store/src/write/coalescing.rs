@@ -13,6 +13,7 @@ impl<S> StoreWriter<S> {
             && let Some(report) = self.store.span_queue.pop()
         {
             if total_length == 0 {
+                self.finish_inserts();
                 self.sequence_lsn = None;
                 self.sequence = self.sequence.next();
             }

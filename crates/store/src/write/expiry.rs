@@ -20,13 +20,14 @@ impl<S> StoreWriter<S> {
     /// Deletes the rows of table `id` that have a version below `expiry_lsn`.
     ///
     /// No later write to the table may have such a version, staged ones included. From here on,
-    /// [`Self::write_rows`] may have an operand only for a row that exists.
+    /// [`Self::add_row`] may have an operand only for a row that exists.
     pub fn expire_rows(&mut self, id: TableId, expiry_lsn: u64, commit_lsn: u64) {
         let table = self.tables.get_mut(&id).expect("the table exists");
         if expiry_lsn <= table.expiry_lsn {
             return;
         }
         let previous_lsn = mem::replace(&mut table.expiry_lsn, expiry_lsn);
+        self.finish_inserts();
         let sequence = self.assign_sequence_number(commit_lsn);
         self.tables[&id].cache.expire_rows(expiry_lsn, sequence);
         if let Some(table) = self.store.load_view().find_table(id) {

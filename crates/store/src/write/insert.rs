@@ -1,69 +1,191 @@
-//! Inserts rows into the active layers, on several threads if there are enough of them. The result
-//! never depends on the order of the threads.
+//! Collects rows by table, and inserts them into the active layers.
+//!
+//! Few rows are inserted at once. Many become [jobs](super::insert_job), which other threads run while the
+//! writer continues with later commits. The result never depends on the order of the threads.
+//!
+//! Invariants:
+//! - A publication takes effect only after its jobs have ended.
+//! - Any other change of a table follows [`StoreWriter::finish_inserts`].
 
 use std::cmp::Reverse;
+use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
-use smallvec::SmallVec;
 use waybill_memtable::Entry;
 
-use super::active_layer::InsertTask;
+use super::insert_job::{InsertGroup, InsertJob, InsertTarget, InsertTotals};
+use super::job_queue::JobRunner;
+use super::row_buffer::RowBuffer;
 use super::{RowWrite, StoreWriter};
-use crate::{SequenceNumber, TableId};
+use crate::TableId;
 
 /// Waking a thread and filling its caches costs about as much CPU time as inserting half as many.
 const MIN_ROWS_PER_THREAD: usize = 256;
+/// The inserts of a long step start after each such amount of rows.
+const MAX_BUFFERED_BYTES: u64 = 1 << 20;
+/// The writer runs jobs itself while more than this is queued.
+const MAX_QUEUED_BYTES: u64 = 3 << 20;
 
-/// The entries of one table, in the order of their sequence numbers.
-pub(super) type TableBatch<'a> = (TableId, Vec<Entry<'a>>);
+/// The rows that the writer has received, but that may not be in their memtables yet.
+pub(super) struct PendingInserts {
+    /// The rows whose inserts have not started, sorted by table.
+    buffers: Vec<(TableId, RowBuffer)>,
+    /// The sum of the `memory_bytes` of `buffers`.
+    buffered_bytes: u64,
+    /// The last value of `totals.queued_bytes` that the writer has read.
+    queued_bytes: u64,
+    pub runner: JobRunner<InsertJob>,
+    totals: Arc<InsertTotals>,
+    /// That of the next publication.
+    pub group: Arc<InsertGroup>,
+    /// Whether jobs were queued since [`StoreWriter::advance_inserts`] last found none.
+    has_queued_jobs: bool,
+}
 
-impl<S> StoreWriter<S> {
-    pub(super) fn insert_batches(&mut self, batches: &[TableBatch<'_>]) {
-        let row_count: usize = batches.iter().map(|batch| batch.1.len()).sum();
-        let thread_count =
-            (row_count / MIN_ROWS_PER_THREAD).clamp(1, self.store.options.insert_thread_count);
-        let take_layer = |batch: &TableBatch<'_>| self.take_active_layer(batch.0);
-        let mut layers: Vec<_> = batches.iter().map(take_layer).collect();
-        let mut tasks = Vec::with_capacity(2 * batches.len() + thread_count);
-        for (layer, (_, entries)) in layers.iter_mut().zip(batches) {
-            // A table is divided only if it exceeds the share of one thread by half.
-            let partition_count = (2 * entries.len() * thread_count + row_count) / (2 * row_count);
-            tasks.extend(layer.plan_insert(entries, partition_count));
-        }
-        tasks.sort_by_key(|task| Reverse(task.get_entry_count()));
-        self.helpers
-            .run_tasks(tasks, thread_count - 1, InsertTask::run);
-        for (mut layer, (id, entries)) in layers.into_iter().zip(batches) {
-            if layer.finish_insert(entries) {
-                self.range_deleted_tables.insert(*id);
-            }
-            self.restore_active_layer(*id, layer);
+impl PendingInserts {
+    pub fn new(thread_count: usize) -> Self {
+        Self {
+            buffers: Vec::new(),
+            buffered_bytes: 0,
+            queued_bytes: 0,
+            runner: JobRunner::new(thread_count - 1),
+            totals: Arc::default(),
+            group: Arc::default(),
+            has_queued_jobs: false,
         }
     }
 }
 
-/// Splits `rows` into one batch per table, because a memtable overlaps the cache misses of a batch.
-pub(super) fn group_by_table<'a>(
-    rows: &[RowWrite<'a>],
-    mut assign_sequence_number: impl FnMut(&RowWrite<'a>) -> SequenceNumber,
-) -> Vec<TableBatch<'a>> {
-    // Counting first is cheaper than growing the batches.
-    let mut counts = SmallVec::<[(TableId, usize); 8]>::new();
-    for row in rows {
-        match counts.binary_search_by_key(&row.table, |count| count.0) {
-            Ok(index) => counts[index].1 += 1,
-            Err(index) => counts.insert(index, (row.table, 1)),
-        }
-    }
-    let create_batch = |&(table, count)| (table, Vec::with_capacity(count));
-    let mut batches: Vec<TableBatch<'a>> = counts.iter().map(create_batch).collect();
-    for row in rows {
-        let index = counts.partition_point(|count| count.0 < row.table);
-        batches[index].1.push(Entry {
+impl<S> StoreWriter<S> {
+    /// Writes `row` after all earlier ones, but may insert it later. Panics if its table does not exist.
+    #[inline]
+    pub fn add_row(&mut self, row: RowWrite<'_>) {
+        let entry = Entry {
             key: row.key,
             version: row.version,
             value: row.value,
-            sequence_number: assign_sequence_number(row),
-        });
+            sequence_number: self.assign_sequence_number(row.commit_lsn),
+        };
+        self.add_entry(row.table, entry);
     }
-    batches
+
+    /// Calls [`Self::add_row`] for each of `rows`, and then [`Self::finish_inserts`].
+    pub fn write_rows(&mut self, rows: &[RowWrite<'_>]) {
+        rows.iter().for_each(|&row| self.add_row(row));
+        self.finish_inserts();
+    }
+
+    #[inline]
+    pub(super) fn add_entry(&mut self, id: TableId, entry: Entry<'_>) {
+        let buffers = &mut self.inserts.buffers;
+        let index = buffers.partition_point(|buffer| buffer.0 < id);
+        if buffers.get(index).is_none_or(|buffer| buffer.0 != id) {
+            let buffer = self.get_active_layer(id).create_buffer();
+            self.inserts.buffers.insert(index, (id, buffer));
+        }
+        self.inserts.buffered_bytes += self.inserts.buffers[index].1.add_entry(entry);
+        if self.inserts.buffered_bytes >= MAX_BUFFERED_BYTES {
+            self.start_inserts();
+        }
+    }
+
+    /// Returns an upper bound of what the added rows will add to [`Self::get_unsealed_bytes`].
+    #[inline]
+    pub fn get_uninserted_bytes(&self) -> u64 {
+        self.inserts.buffered_bytes + self.inserts.queued_bytes
+    }
+
+    /// Inserts the added rows, or leaves them to other threads and to [`Self::advance_inserts`].
+    pub fn start_inserts(&mut self) {
+        self.dispatch_buffers();
+        let PendingInserts { runner, totals, .. } = &self.inserts;
+        (runner.queue).run_until(|| totals.queued_bytes.load(SeqCst) <= MAX_QUEUED_BYTES);
+        self.record_inserted_memory();
+    }
+
+    /// Returns once all added rows are inserted.
+    pub fn finish_inserts(&mut self) {
+        self.dispatch_buffers();
+        let PendingInserts { runner, totals, .. } = &self.inserts;
+        (runner.queue).run_until(|| totals.queued_row_count.load(SeqCst) == 0);
+        self.record_inserted_memory();
+    }
+
+    /// Runs a queued insert, or waits for one of another thread. Returns whether a publication can have
+    /// become [ready](super::publication::Publication::is_ready) since the last call.
+    pub fn advance_inserts(&mut self) -> bool {
+        let inserts = &mut self.inserts;
+        let had_queued_jobs = inserts.has_queued_jobs;
+        inserts.has_queued_jobs = had_queued_jobs && inserts.runner.queue.advance();
+        had_queued_jobs
+    }
+
+    fn record_inserted_memory(&mut self) {
+        let totals = &self.inserts.totals;
+        // A job that ends between these two counts twice, instead of not at all.
+        self.inserts.queued_bytes = totals.queued_bytes.load(SeqCst);
+        self.backlog.memory_bytes += totals.inserted_bytes.swap(0, SeqCst);
+    }
+
+    fn dispatch_buffers(&mut self) {
+        let mut buffers = mem::take(&mut self.inserts.buffers);
+        self.inserts.buffered_bytes = 0;
+        let row_count: usize = buffers.iter().map(|buffer| buffer.1.get_row_count()).sum();
+        let queued_row_count = self.inserts.totals.queued_row_count.load(SeqCst);
+        if row_count >= self.store.options.min_queued_row_count
+            || (row_count > 0 && queued_row_count > 0)
+        {
+            self.queue_jobs(buffers.drain(..), row_count);
+        }
+        for (id, rows) in buffers.drain(..) {
+            let (target, cache) = self.prepare_insert(id, &rows);
+            let entries = rows.list_needed_entries(self.store.operator);
+            let PendingInserts { runner, group, .. } = &self.inserts;
+            self.backlog.memory_bytes += target.insert_entries(&entries, 1, &runner.queue, group);
+            cache.apply_writes(&entries);
+        }
+        self.inserts.buffers = buffers;
+    }
+
+    /// `buffers` have `row_count` rows in total.
+    fn queue_jobs(
+        &mut self,
+        buffers: impl Iterator<Item = (TableId, RowBuffer)>,
+        row_count: usize,
+    ) {
+        let max_thread_count = self.store.options.insert_thread_count;
+        let get_thread_count =
+            |row_count: usize| (row_count / MIN_ROWS_PER_THREAD).clamp(1, max_thread_count);
+        let (mut jobs, mut memory_bytes) = (Vec::new(), 0);
+        for (table, rows) in buffers {
+            let (target, cache) = self.prepare_insert(table, &rows);
+            // A table is divided only if it exceeds the share of one thread by half.
+            let partition_count = (2 * rows.get_row_count() * get_thread_count(row_count)
+                + row_count)
+                / (2 * row_count);
+            memory_bytes += rows.memory_bytes;
+            let rows = Arc::new(rows);
+            let targets = [
+                InsertTarget::Memtable(target, partition_count),
+                InsertTarget::Cache(cache),
+            ];
+            jobs.extend(targets.map(|target| InsertJob {
+                table,
+                target,
+                rows: rows.clone(),
+                operator: self.store.operator,
+                group: self.inserts.group.clone(),
+                totals: self.inserts.totals.clone(),
+            }));
+        }
+        jobs.sort_by_key(|job| Reverse(job.rows.memory_bytes));
+        let (inserts, totals) = (&self.inserts, &self.inserts.totals);
+        (inserts.group.unfinished_job_count).fetch_add(jobs.len(), SeqCst);
+        totals.queued_bytes.fetch_add(memory_bytes, SeqCst);
+        let earlier_row_count = totals.queued_row_count.fetch_add(2 * row_count, SeqCst) / 2;
+        let helper_count = get_thread_count(earlier_row_count + row_count) - 1;
+        self.inserts.runner.add_jobs(jobs, helper_count);
+        self.inserts.has_queued_jobs = true;
+    }
 }

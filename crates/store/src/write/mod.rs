@@ -12,23 +12,24 @@ mod coalescing;
 mod deduplication;
 mod expiry;
 pub(crate) mod flush;
-mod helper_threads;
 mod insert;
+mod insert_job;
+mod job_queue;
 pub(crate) mod publication;
+mod row_buffer;
 pub(crate) mod staging;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use waybill_entry::EntryValue;
-use waybill_memtable::Memtable;
 
 use self::active_layer::ActiveLayer;
 use self::checkpoint_backlog::CheckpointBacklog;
-use self::deduplication::remove_superseded_entries;
 use self::flush::OpenMemtable;
-use self::helper_threads::HelperThreads;
-use self::insert::group_by_table;
+use self::insert::PendingInserts;
+use self::insert_job::MemtableTarget;
+use self::row_buffer::RowBuffer;
 use crate::row_cache::TableCache;
 use crate::state::Edit;
 use crate::{SequenceNumber, Store, TableId, TableOptions};
@@ -78,19 +79,17 @@ impl WriterTable {
 pub struct StoreWriter<S> {
     store: Arc<Store<S>>,
     tables: BTreeMap<TableId, WriterTable>,
-    helpers: HelperThreads,
+    inserts: PendingInserts,
     sequence: SequenceNumber,
     /// The commit LSN that `sequence` belongs to; `None` if the next write needs a new one.
     sequence_lsn: Option<u64>,
-    /// The sequence number of the last prepared publication. The next four fields go into the next one.
+    /// The sequence number of the last prepared publication. The next three fields go into the next one.
     prepared_sequence: SequenceNumber,
     edits: Vec<Edit>,
     /// The tables whose active layer has changed its range tombstones.
     range_deleted_tables: BTreeSet<TableId>,
     /// Full memtables. They may be flushed only once their entries are published.
     retired_memtables: Vec<OpenMemtable>,
-    /// The memtables of the active layers that have changed.
-    changed_memtables: Vec<Arc<Memtable>>,
     backlog: CheckpointBacklog,
 }
 
@@ -111,16 +110,15 @@ impl<S> StoreWriter<S> {
             .map(|(id, table)| (id, table.options.key_prefix));
         store.stagings.key_prefixes.lock().extend(key_prefixes);
         Self {
+            inserts: PendingInserts::new(store.options.insert_thread_count),
             store,
             tables: tables.collect(),
-            helpers: HelperThreads::default(),
             sequence: SequenceNumber::ZERO,
             sequence_lsn: None,
             prepared_sequence: SequenceNumber::ZERO,
             edits: Vec::new(),
             range_deleted_tables: BTreeSet::new(),
             retired_memtables: Vec::new(),
-            changed_memtables: Vec::new(),
             backlog: CheckpointBacklog::default(),
         }
     }
@@ -144,6 +142,7 @@ impl<S> StoreWriter<S> {
 
     /// Drops a table. Panics if it does not exist.
     pub fn drop_table(&mut self, id: TableId) {
+        self.finish_inserts();
         // A pending checkpoint never holds the active layer, so that one needs no flush.
         let previous = self.tables.remove(&id);
         assert!(previous.is_some(), "table {id} does not exist");
@@ -153,19 +152,11 @@ impl<S> StoreWriter<S> {
         self.backlog.has_dropped_table = true;
     }
 
-    /// Writes the rows of any number of commits, in order. Panics if a table does not exist.
-    pub fn write_rows(&mut self, rows: &[RowWrite<'_>]) {
-        let mut batches = group_by_table(rows, |row| self.assign_sequence_number(row.commit_lsn));
-        for (_, entries) in &mut batches {
-            remove_superseded_entries(entries, self.store.operator);
-        }
-        self.insert_batches(&batches);
-    }
-
     /// Deletes the rows of `table` with `from <= key < before` that earlier commits or committed
-    /// stagings wrote. Rows from [`StoreWriter::write_rows`] with the same `commit_lsn` remain.
+    /// stagings wrote. Rows from [`StoreWriter::add_row`] with the same `commit_lsn` remain.
     /// Must precede the operands of its commit, which would already be folded into deleted rows.
     pub fn delete_range(&mut self, table: TableId, from: &[u8], before: &[u8], commit_lsn: u64) {
+        self.finish_inserts();
         let sequence = self.assign_sequence_number(commit_lsn);
         self.tables[&table]
             .cache
@@ -182,22 +173,13 @@ impl<S> StoreWriter<S> {
             .is_checkpoint_due(self.store.get_checkpoint_bytes())
     }
 
-    /// Returns the memory of the writes since the last checkpoint began, unpublished ones included.
+    /// Returns the memory of the inserts since the last checkpoint began, unpublished ones included.
     #[inline]
     pub fn get_unsealed_bytes(&self) -> u64 {
         self.backlog.memory_bytes
     }
 
-    /// Returns the length of the longest written row of table `id` that the write of an operand can copy.
     #[inline]
-    pub fn get_max_value_bytes(&self, id: TableId) -> u64 {
-        let layer = self
-            .tables
-            .get(&id)
-            .and_then(|table| table.active_layer.as_ref());
-        layer.map_or(0, |layer| layer.memtable.get_max_value_bytes())
-    }
-
     fn assign_sequence_number(&mut self, commit_lsn: u64) -> SequenceNumber {
         if self.sequence_lsn.replace(commit_lsn) != Some(commit_lsn) {
             self.sequence = self.sequence.next();
@@ -212,42 +194,58 @@ impl<S> StoreWriter<S> {
         before: &[u8],
         sequence: SequenceNumber,
     ) {
-        let mut layer = self.take_active_layer(table);
-        layer.delete_range(from, before, sequence);
-        self.restore_active_layer(table, layer);
-        self.range_deleted_tables.insert(table);
+        self.change_range_tombstones(table, |layer| {
+            layer.delete_range(from, before, sequence);
+            true
+        });
     }
 
-    /// Removes the active layer of a table for a change, or creates it.
-    fn take_active_layer(&mut self, id: TableId) -> ActiveLayer {
+    /// `change` returns whether it has changed the range tombstones of the active layer.
+    fn change_range_tombstones(
+        &mut self,
+        id: TableId,
+        change: impl FnOnce(&mut ActiveLayer) -> bool,
+    ) {
+        let layer = self.get_active_layer(id);
+        let initial_bytes = layer.get_range_tombstone_bytes();
+        if change(layer) {
+            self.backlog.memory_bytes += layer.get_range_tombstone_bytes();
+            self.backlog.memory_bytes -= initial_bytes;
+            self.range_deleted_tables.insert(id);
+        }
+    }
+
+    /// Records `rows` in the active layer, and returns what they must be inserted into.
+    fn prepare_insert(
+        &mut self,
+        id: TableId,
+        rows: &RowBuffer,
+    ) -> (MemtableTarget, Arc<TableCache>) {
+        self.change_range_tombstones(id, |layer| layer.record_rows(rows));
+        let target = self.get_active_layer(id).create_target();
+        (target, self.tables[&id].cache.clone())
+    }
+
+    /// Creates the layer if the table has none.
+    fn get_active_layer(&mut self, id: TableId) -> &mut ActiveLayer {
         let Some(table) = self.tables.get_mut(&id) else {
             panic!("table {id} does not exist");
         };
-        if let Some(layer) = table.active_layer.take() {
-            self.backlog.memory_bytes -= layer.get_memory_bytes();
-            return layer;
-        }
-        let (queue, key_prefix) = (&self.store.flush_queue, table.options.key_prefix);
-        let memtable = queue.create_memtable(id, key_prefix, None, self.store.operator);
-        self.edits.push(Edit::AddLayer(memtable.slot.clone()));
-        ActiveLayer::new(memtable, table.cache.clone())
-    }
-
-    fn restore_active_layer(&mut self, id: TableId, layer: ActiveLayer) {
-        self.backlog.memory_bytes += layer.get_memory_bytes();
-        (self.changed_memtables).push(layer.memtable.writer.get_memtable().clone());
-        self.tables
-            .get_mut(&id)
-            .expect("the table exists")
-            .active_layer = Some(layer);
+        table.active_layer.get_or_insert_with(|| {
+            let (queue, key_prefix) = (&self.store.flush_queue, table.options.key_prefix);
+            let memtable = queue.create_memtable(id, key_prefix, None, self.store.operator);
+            self.edits.push(Edit::AddLayer(memtable.slot.clone()));
+            ActiveLayer::new(memtable)
+        })
     }
 
     fn retire_active_layer(&mut self, id: TableId) {
+        self.finish_inserts();
         let table = self.tables.get_mut(&id).expect("the table exists");
         table.sealed_sequence = self.sequence;
         if let Some(layer) = table.active_layer.take() {
             self.edits.push(layer.create_range_tombstone_edit());
-            self.retired_memtables.push(layer.memtable);
+            self.retired_memtables.push(layer.into_memtable());
         }
     }
 }

@@ -4,12 +4,12 @@ use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use waybill_memtable::Memtable;
-
 use super::StoreWriter;
 use super::active_layer::ActiveLayer;
 use super::checkpoint_backlog::CheckpointBacklog;
 use super::flush::OpenMemtable;
+use super::insert_job::{InsertGroup, InsertJob};
+use super::job_queue::JobQueue;
 use crate::state::Edit;
 use crate::{SequenceNumber, Store};
 
@@ -25,16 +25,22 @@ pub struct Publication<S> {
     schema: Arc<S>,
     edits: Vec<Edit>,
     retired_memtables: Vec<OpenMemtable>,
-    /// The changed memtables, each with its number of keys in this state.
-    key_counts: Vec<(u64, Arc<Memtable>)>,
+    inserts: Arc<InsertGroup>,
+    insert_queue: Arc<JobQueue<InsertJob>>,
     unsealed_bytes: u64,
     checkpoint_metadata: Option<Vec<u8>>,
 }
 
 impl<S> Publication<S> {
+    /// Returns whether the rows are inserted. Otherwise [`Self::publish`] first completes that.
+    pub fn is_ready(&self) -> bool {
+        self.inserts.is_finished()
+    }
+
     /// Atomically makes the state visible. Returns whether [`Store::run_flush`] has got new work.
     /// Any thread may call this, but panics if an earlier publication with writes was skipped.
     pub fn publish(self) -> bool {
+        (self.insert_queue).run_until(|| self.inserts.is_finished());
         let store = self.store;
         assert_eq!(
             store.load_view().sequence,
@@ -44,7 +50,7 @@ impl<S> Publication<S> {
         );
         let has_flush_work =
             self.checkpoint_metadata.is_some() || !self.retired_memtables.is_empty();
-        for (key_count, memtable) in self.key_counts {
+        for (key_count, memtable) in self.inserts.key_counts.lock().drain(..) {
             memtable.set_published_key_count(key_count);
         }
         store.update_view(Some((self.lsn, self.sequence, &self.schema)), |state| {
@@ -67,6 +73,7 @@ impl<S> Publication<S> {
 impl<S> StoreWriter<S> {
     /// Returns all writes so far as the state at `lsn`.
     pub fn prepare_publication(&mut self, lsn: u64, schema: &Arc<S>) -> Publication<S> {
+        self.start_inserts();
         for id in mem::take(&mut self.range_deleted_tables) {
             let layer = self.tables[&id].active_layer.iter();
             self.edits
@@ -81,9 +88,8 @@ impl<S> StoreWriter<S> {
             schema: schema.clone(),
             edits: mem::take(&mut self.edits),
             retired_memtables: mem::take(&mut self.retired_memtables),
-            key_counts: (self.changed_memtables.drain(..))
-                .map(|memtable| (memtable.get_key_count(), memtable))
-                .collect(),
+            inserts: mem::take(&mut self.inserts.group),
+            insert_queue: self.inserts.runner.queue.clone(),
             unsealed_bytes: self.backlog.memory_bytes,
             checkpoint_metadata: None,
         }
@@ -97,6 +103,7 @@ impl<S> StoreWriter<S> {
         schema: &Arc<S>,
         metadata: Vec<u8>,
     ) -> Publication<S> {
+        self.finish_inserts();
         let written_tables = self.tables.iter();
         let written_tables = written_tables.filter(|(_, table)| table.active_layer.is_some());
         for id in Vec::from_iter(written_tables.map(|(&id, _)| id)) {

@@ -5,12 +5,13 @@ use std::mem;
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
+use smallvec::SmallVec;
 use waybill_entry::{FoldedEntry, MergeOperator};
 use waybill_memtable::Entry;
 use waybill_prefetch::interleave::run_to_completion;
 use waybill_sstable::{IoMode, ReadError};
 
-use super::{RowWrite, StoreWriter, group_by_table};
+use super::{RowWrite, StoreWriter};
 use crate::key::LookupKey;
 use crate::layer::LayerSlot;
 use crate::read::lookup::find_entry;
@@ -173,7 +174,7 @@ impl<S> Store<S> {
     /// tables that do not exist. Returns whether [`Store::run_flush`] has got new work.
     pub fn stage_rows(&self, staging: &mut Staging, rows: &[RowWrite<'_>]) -> bool {
         let mut has_sealed = false;
-        for (id, mut entries) in group_by_table(rows, |_| SequenceNumber::ZERO) {
+        for (id, mut entries) in group_by_table(rows) {
             let Some(key_prefix) = self.stagings.key_prefixes.lock().get(&id).copied() else {
                 continue;
             };
@@ -249,6 +250,7 @@ impl<S> StoreWriter<S> {
     /// with the same `commit_lsn`. The cost does not depend on the number of rows beyond
     /// `staging_copy_bytes` and a few for each table.
     pub fn commit_staging(&mut self, mut staging: Staging, commit_lsn: u64) {
+        self.finish_inserts();
         let mut open_memtables = mem::take(&mut *staging.memtables.lock());
         let mut copy_budget_bytes = self.store.options.staging_copy_bytes;
         self.sequence_lsn = None;
@@ -289,10 +291,34 @@ impl<S> StoreWriter<S> {
     }
 
     fn copy_memtable(&mut self, source: &OpenMemtable, sequence: SequenceNumber) {
-        let entries = source.iter_entries().map(|entry| Entry {
-            sequence_number: sequence,
-            ..entry
-        });
-        self.insert_batches(&[(source.slot.table, entries.collect())]);
+        for mut entry in source.iter_entries() {
+            entry.sequence_number = sequence;
+            self.add_entry(source.slot.table, entry);
+        }
+        self.finish_inserts();
     }
+}
+
+/// Splits `rows` into one batch per table, because a memtable overlaps the cache misses of a batch.
+fn group_by_table<'a>(rows: &[RowWrite<'a>]) -> Vec<(TableId, Vec<Entry<'a>>)> {
+    // Counting first is cheaper than growing the batches.
+    let mut counts = SmallVec::<[(TableId, usize); 8]>::new();
+    for row in rows {
+        match counts.binary_search_by_key(&row.table, |count| count.0) {
+            Ok(index) => counts[index].1 += 1,
+            Err(index) => counts.insert(index, (row.table, 1)),
+        }
+    }
+    let create_batch = |&(table, count)| (table, Vec::with_capacity(count));
+    let mut batches = Vec::from_iter(counts.iter().map(create_batch));
+    for row in rows {
+        let index = counts.partition_point(|count| count.0 < row.table);
+        batches[index].1.push(Entry {
+            key: row.key,
+            version: row.version,
+            value: row.value,
+            sequence_number: SequenceNumber::ZERO,
+        });
+    }
+    batches
 }

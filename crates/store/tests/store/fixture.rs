@@ -231,7 +231,7 @@ impl Fixture {
             version: self.lsn,
             commit_lsn: self.lsn,
         };
-        self.writer.write_rows(&[row]);
+        self.writer.add_row(row);
         self.apply_to_model(&row);
     }
 

@@ -1,5 +1,7 @@
 //! Batches that several threads insert.
 
+use std::sync::Arc;
+
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use waybill_store::{EntryValue, IoMode, RowWrite, StoreOptions};
@@ -11,10 +13,12 @@ use crate::fixture::{
 const KEY_COUNT: u64 = 5000;
 
 /// One table gets from all to a third of the rows, so that it has from four partitions to one.
+/// The inserts of up to three steps are queued at once.
 #[test]
 fn views_and_cached_rows_match_the_model() {
     let options = StoreOptions {
         insert_thread_count: 4,
+        min_queued_row_count: 512,
         ..create_options()
     };
     let mut fixture = Fixture::with_table(options, TABLE_OPTIONS);
@@ -22,8 +26,10 @@ fn views_and_cached_rows_match_the_model() {
     let keys = Vec::from_iter((0..KEY_COUNT).map(format_key));
     let mut random = SmallRng::seed_from_u64(1);
     for step in 0..60 {
-        let start = random.random_range(0..KEY_COUNT);
-        fixture.delete_index_range(start..start + 100);
+        if step % 4 == 0 {
+            let start = random.random_range(0..KEY_COUNT);
+            fixture.delete_index_range(start..start + 100);
+        }
         let old_view = fixture.store.get_view();
         let rows = Vec::from_iter((0..random.random_range(200..1500)).map(|_| {
             fixture.lsn += random.random_range(0..=1);
@@ -41,9 +47,14 @@ fn views_and_cached_rows_match_the_model() {
                 commit_lsn: fixture.lsn,
             }
         }));
-        fixture.writer.write_rows(&rows);
-        rows.iter().for_each(|row| fixture.apply_to_model(row));
-        fixture.publish();
+        for row in rows {
+            fixture.writer.add_row(row);
+            fixture.apply_to_model(&row);
+        }
+        fixture.prepare_publication();
+        if step % 4 >= 2 {
+            fixture.publish_oldest_step();
+        }
         let view = fixture.store.get_view();
         assert_matches_model(&old_view);
         assert_matches_model(&view);
@@ -52,7 +63,7 @@ fn views_and_cached_rows_match_the_model() {
             let actual = row.map(|row| (row.get_version(), row.get_value().to_vec()));
             assert_eq!(
                 actual.as_ref(),
-                fixture.model[&TABLE].get(key),
+                view.get_schema()[&TABLE].get(key),
                 "step={step}"
             );
         }
@@ -60,4 +71,27 @@ fn views_and_cached_rows_match_the_model() {
             fixture.complete_checkpoint();
         }
     }
+}
+
+#[test]
+fn queued_rows_are_bounded_and_published_only_once_they_are_inserted() {
+    let options = StoreOptions {
+        min_queued_row_count: 2,
+        ..create_options()
+    };
+    let mut fixture = Fixture::with_table(options, TABLE_OPTIONS);
+    for index in 0..100 {
+        fixture.lsn += 1;
+        fixture.write_row(TABLE, &format_key(index), Some(&[0; 100_000]));
+        assert!(fixture.writer.get_uninserted_bytes() < 5 << 20);
+    }
+    let model = Arc::new(fixture.model.clone());
+    let publication = fixture.writer.prepare_publication(fixture.lsn, &model);
+    assert!(!publication.is_ready());
+
+    while fixture.writer.advance_inserts() {}
+
+    assert!(publication.is_ready());
+    publication.publish();
+    assert_matches_model(&fixture.store.get_view());
 }

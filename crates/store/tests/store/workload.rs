@@ -159,6 +159,7 @@ impl Workload {
         let mut random = SmallRng::seed_from_u64(seed);
         let options = StoreOptions {
             insert_thread_count: 1,
+            min_queued_row_count: [1, 8, usize::MAX][seed as usize % 3],
             merge_thread_count: 1,
             spare_bytes: [0, 64 << 10][seed as usize % 2],
             // With the maximum, the disk always counts as low.
@@ -217,6 +218,9 @@ impl Workload {
             (Some(table), 3..90) => {
                 self.fixture.lsn += 1;
                 self.write_commit(table);
+                if self.fixture.lsn.is_multiple_of(2) {
+                    self.fixture.writer.start_inserts();
+                }
             }
             (Some(table), 90..120) => self.stage_rows(table),
             (Some(table), 120..130) => self.end_staging(table),
