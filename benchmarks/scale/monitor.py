@@ -2,65 +2,69 @@
 """Prints what a local node and its machine consume, one line per interval, until the node exits."""
 
 import argparse
-import collections
 import os
-import socket
+import shutil
+import sys
 import time
+from collections import Counter
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).parents[1]))
+from node_counters import (
+    BYTE_COUNTERS,
+    Counters,
+    read_info,
+    read_machine_counters,
+    read_thread_counters,
+)
 
-def read_info(address):
-    host, port = address.rsplit(":", 1)
-    with socket.create_connection((host, int(port))) as connection:
-        connection.sendall(b"*1\r\n$4\r\nINFO\r\n")
-        reply = connection.makefile("rb")
-        text = reply.read(int(reply.readline()[1:])).decode()
-    return dict(line.split(":", 1) for line in text.splitlines())
 
-
-def read_counters(info, device):
+def read_counters(info: dict[str, str], directory: str) -> Counters:
     """Returns the counters whose rates are printed, in the units of their names."""
-    counters = collections.Counter(frames=int(info["applied_lsn"]))
-    for name in ("log_written", "store_flushed", "store_compacted"):
-        counters[f"{name.removeprefix('store_')}_mb"] = int(info[f"{name}_bytes"]) / 1e6
-    disk = [int(field) for field in Path(f"/sys/block/{device}/stat").read_text().split()]
-    counters.update(disk_reads=disk[0], read_mb=disk[2] / 1953, written_mb=disk[6] / 1953)
-    ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
-    counters["cores"] = (sum(ticks) - ticks[3] - ticks[4]) / os.sysconf("SC_CLK_TCK")
-    counters["stolen_cores"] = ticks[7] / os.sysconf("SC_CLK_TCK")
-    for task in Path(f"/proc/{info['process_id']}/task").iterdir():
-        try:
-            name = (task / "comm").read_text().strip()
-            counters[f"cpu:{name}"] += int((task / "schedstat").read_text().split()[0]) / 1e9
-        except OSError:
-            continue  # The thread has exited.
-    return counters
+    machine, hertz = read_machine_counters(directory), os.sysconf("SC_CLK_TCK")
+    threads = read_thread_counters(info["process_id"])
+    return Counter(
+        frames=int(info["applied_lsn"]),
+        **{f"{name}_mb": int(info[field]) / 1e6 for name, field in BYTE_COUNTERS.items()},
+        disk_reads=machine["reads"],
+        read_mb=machine["read"] / 1e6,
+        written_mb=machine["written"] / 1e6,
+        cores=(machine["ticks"] - machine["idle_ticks"]) / hertz,
+        stolen_cores=machine["steal_ticks"] / hertz,
+        **{name: micros / 1e6 for name, micros in threads.items() if name.startswith("cpu:")},
+    )
 
 
-def read_gauges(info):
+def read_gauges(info: dict[str, str], directory: str) -> dict[str, object]:
     status = Path(f"/proc/{info['process_id']}/status").read_text()
     fields = dict(line.split(":", 1) for line in status.splitlines())
     return {
+        "role": info["role"],
         "state": info["state"],
         "lag_ms": info["lag_ms"],
         "rss_mib": int(fields["VmRSS"].split()[0]) >> 10,
         "peak_rss_mib": int(fields["VmHWM"].split()[0]) >> 10,
         "file_mb": int(info["store_file_bytes"]) // 10**6,
+        "free_mb": shutil.disk_usage(directory).free // 10**6,
         "runs": info["store_max_run_count"],
     }
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("address", help="the node, as HOST:PORT")
-    parser.add_argument("device", help="the block device of its data, such as nvme0n1")
+    parser.add_argument("directory", help="its data directory")
     parser.add_argument("--interval", type=float, default=10, help="in seconds")
     options = parser.parse_args()
     previous = None
     while True:
         try:
             info = read_info(options.address)
-            counters, fields = read_counters(info, options.device), read_gauges(info)
+            counters = read_counters(info, options.directory)
+            fields = read_gauges(info, options.directory)
+        except TimeoutError:
+            print(time.strftime("%T"), "INFO timed out", flush=True)
+            continue
         except OSError:
             return
         now = time.monotonic()

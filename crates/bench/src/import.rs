@@ -24,6 +24,11 @@ const PROBE_ROW_COUNT: u64 = 9;
 pub enum ImportMode {
     /// Creates them.
     Create,
+    /// Replaces them, whether or not they exist.
+    Replace {
+        /// The Unix microseconds at which the import began, which no older row has reached.
+        start_time: u64,
+    },
     /// Sets only their column `parties`.
     Merge {
         /// Starts the text, so that a probe recognizes it.
@@ -57,6 +62,9 @@ impl ImportMode {
     fn is_applied_to(self, row: &Row) -> bool {
         match self {
             Self::Create => true,
+            Self::Replace { start_time } => {
+                (row.get::<u64>("updated_at")).is_ok_and(|time| time >= start_time)
+            }
             Self::Merge { revision } => (row.get::<Vec<u8>>("parties"))
                 .is_ok_and(|text| text.starts_with(&format_hex(revision))),
         }

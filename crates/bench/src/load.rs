@@ -11,12 +11,14 @@ use waybill_client::{Client, ClientOptions, Connector};
 
 use crate::background::BackgroundThread;
 use crate::commits::CommitTraffic;
-use crate::event_loop::{Assignment, EventLoop, Schedule};
+use crate::event_loop::{Assignment, EventLoop};
+use crate::expiry::expire_scans;
 use crate::lag::measure_lag;
 use crate::ledger::EventId;
 use crate::pipeline::Traffic;
 use crate::reads::ReadTraffic;
 use crate::routes::{Destination, Routes};
+use crate::schedule::Schedule;
 use crate::statistics::Failures;
 use crate::{LoadOptions, Rate, Statistics};
 
@@ -87,13 +89,14 @@ pub struct LoadStatistics {
     pub commits: Statistics,
     /// The tracking reads.
     pub reads: Statistics,
-    /// The heartbeats, with the followers' lag as their latency.
+    /// The heartbeats, with the followers' lag as their latency; and the errors of expiries.
     pub lag: Statistics,
 }
 
 impl LoadStatistics {
     /// Adds the results of a later period.
     pub fn merge(&mut self, mut other: Self) {
+        (self.commits.backlog_count, self.reads.backlog_count) = (0, 0);
         self.commits.drain_from(&mut other.commits);
         self.reads.drain_from(&mut other.reads);
         self.lag.drain_from(&mut other.lag);
@@ -122,6 +125,7 @@ impl LoadStatistics {
 struct TrafficShape<'a> {
     addresses: &'a [String],
     topology: &'a Topology,
+    options: &'a LoadOptions,
     destination: Destination,
     reply_timeout: Duration,
     rate: Rate,
@@ -187,6 +191,7 @@ impl Load {
         let commit_shape = TrafficShape {
             addresses: std::slice::from_ref(&topology.primary),
             topology,
+            options,
             destination: Destination::Primary,
             // The replies of a replaced primary are void.
             reply_timeout: Duration::ZERO,
@@ -198,6 +203,7 @@ impl Load {
         let read_shape = TrafficShape {
             addresses: topology.get_read_addresses(),
             topology,
+            options,
             destination: Destination::Readers,
             reply_timeout: Duration::from_millis(options.read_timeout_ms.into()),
             rate: options.read_rate,
@@ -213,7 +219,17 @@ impl Load {
         };
         if !options.read_only {
             load.commit_workers = load.start_traffic("bench-commit", &commits, &commit_shape)?;
-            load.lag_workers = vec![load.start_lag_monitor(topology.clone())?];
+            load.lag_workers = vec![load.start_task("bench-lag", topology, measure_lag)?];
+            if let Some(retention) = options.get_retention() {
+                let worker = load.start_task(
+                    "bench-expiry",
+                    topology,
+                    async move |topology, statistics, is_stopped| {
+                        expire_scans(topology, retention, statistics, is_stopped).await
+                    },
+                );
+                load.lag_workers.push(worker?);
+            }
         }
         load.read_workers = load.start_traffic("bench-read", &reads, &read_shape)?;
         Ok(load)
@@ -262,6 +278,7 @@ impl Load {
                 routes: routes.clone(),
                 reply_timeout: shape.reply_timeout,
                 depth: shape.depth,
+                connection_skew: shape.options.connection_skew,
                 statistics: statistics.clone(),
                 is_stopped: self.is_stopped.clone(),
             };
@@ -271,6 +288,8 @@ impl Load {
                 Rate::PerSecond(rate) => Some(Schedule {
                     start: Instant::now() + Duration::from_secs(1) * thread_index / rate,
                     interval_nanos: 1e9 * thread_count / f64::from(rate),
+                    burst_factor: shape.options.burst_factor,
+                    burst_duration: Duration::from_millis(shape.options.burst_ms.into()),
                 }),
                 Rate::Max => None,
             };
@@ -280,11 +299,17 @@ impl Load {
         (0..).zip(socket_groups).map(start_worker).collect()
     }
 
-    fn start_lag_monitor(&self, topology: Topology) -> Result<Worker> {
+    fn start_task(
+        &self,
+        name: &str,
+        topology: &Topology,
+        run: impl AsyncFnOnce(&Topology, &Mutex<Statistics>, &AtomicBool) -> Result<()> + Send + 'static,
+    ) -> Result<Worker> {
+        let topology = topology.clone();
         let statistics = Arc::<Mutex<Statistics>>::default();
         let (thread_statistics, is_stopped) = (statistics.clone(), self.is_stopped.clone());
-        let thread = BackgroundThread::spawn_async("bench-lag", async move || {
-            measure_lag(&topology, &thread_statistics, &is_stopped).await
+        let thread = BackgroundThread::spawn_async(name, async move || {
+            run(&topology, &thread_statistics, &is_stopped).await
         })?;
         Ok(Worker { statistics, thread })
     }

@@ -1,8 +1,12 @@
 //! The command-line options of the load.
 
+use std::ops::RangeInclusive;
 use std::str::FromStr;
+use std::time::Duration;
 
 use clap::{Args, Parser, ValueEnum, value_parser};
+
+use crate::schedule::MAX_BURST_FACTOR;
 
 /// The pace of one kind of request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,9 +135,40 @@ pub struct LoadOptions {
     /// The Zipf exponent of the 300 depot counters.
     #[arg(long, default_value_t = 0.99, value_name = "EXPONENT")]
     pub depot_skew: f64,
+    /// The Zipf exponent of the requests per connection, within each generator thread. The depth of
+    /// a connection is in proportion to its share.
+    #[arg(long, default_value_t = 0.0, value_name = "EXPONENT", value_parser = |text: &str| parse_number(text, 0.0..=10.0))]
+    pub connection_skew: f64,
+    /// For a tenth of the time, send at this multiple of both rates. The mean rates stay the same.
+    #[arg(long, default_value_t = 1.0, value_name = "FACTOR", value_parser = |text: &str| parse_number(text, 1.0..=MAX_BURST_FACTOR))]
+    pub burst_factor: f64,
+    /// The length of each burst.
+    #[arg(long, default_value_t = 100, value_name = "MS", value_parser = value_parser!(u32).range(1..))]
+    pub burst_ms: u32,
+    /// Expire events and inventory rows at this age, and let each import replace one that is this
+    /// old, so that the data stops growing. All later runs on the database need the option too.
+    #[arg(long, value_name = "SECONDS", conflicts_with_all = ["shape", "history_events"], value_parser = value_parser!(u32).range(1..))]
+    pub retention: Option<u32>,
     /// Only read, beside another generator that commits. Lag and counters are left to that one.
     #[arg(long, conflicts_with = "commit_rate")]
     pub read_only: bool,
+}
+
+fn parse_number(text: &str, range: RangeInclusive<f64>) -> Result<f64, String> {
+    let number = text.parse().ok().filter(|number| range.contains(number));
+    number.ok_or_else(|| {
+        format!(
+            "expected a number from {} to {}",
+            range.start(),
+            range.end()
+        )
+    })
+}
+
+impl LoadOptions {
+    pub(crate) fn get_retention(&self) -> Option<Duration> {
+        (self.retention).map(|seconds| Duration::from_secs(seconds.into()))
+    }
 }
 
 impl Default for LoadOptions {

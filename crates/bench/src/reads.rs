@@ -5,7 +5,8 @@ use rand::Rng;
 use waybill_client::{Lsn, encode_command};
 
 use crate::distribution::ShipmentDistribution;
-use crate::ledger::{EventId, TrackingNumber};
+use crate::expiry::{RecentScans, ScanState};
+use crate::ledger::{EventId, TrackingNumber, get_unix_micros};
 use crate::pipeline::Traffic;
 use crate::reply::{ReplyError, ReplyReader, ReplyResult, require_that};
 use crate::{LoadOptions, RowStyle, Shape, Statistics, transfers, wide_rows};
@@ -19,6 +20,8 @@ pub(crate) struct ReadTraffic {
     shipments: ShipmentDistribution,
     /// Older events may come from another generator, whose text cannot be checked.
     first_event_id: EventId,
+    /// Present if events expire.
+    recent_scans: Option<RecentScans>,
 }
 
 impl ReadTraffic {
@@ -28,6 +31,7 @@ impl ReadTraffic {
             style: options.rows,
             shipments: ShipmentDistribution::new(options, options.read_skew)?,
             first_event_id,
+            recent_scans: options.get_retention().map(RecentScans::new),
         })
     }
 
@@ -57,18 +61,24 @@ impl ReadTraffic {
     }
 }
 
-fn read_scan_count(shipment: &TrackingNumber, reply: &mut ReplyReader) -> ReplyResult<u64> {
+fn read_scan_state(shipment: &TrackingNumber, reply: &mut ReplyReader) -> ReplyResult<ScanState> {
     let (key, column_count) = reply.read_row_header()?;
     let is_complete = key == shipment.0 && column_count == 5;
     require_that(is_complete, "the shipment has a wrong key or column count")?;
-    let mut scan_count = None;
+    let (mut scan_count, mut updated_at) = (None, None);
     for _ in 0..column_count {
         let (name, value) = (reply.read_string()?, reply.read_string()?);
-        if name == b"scan_count" {
-            scan_count = str::from_utf8(value).ok().and_then(|t| t.parse().ok());
+        let parse_value = || str::from_utf8(value).ok()?.parse().ok();
+        match name {
+            b"scan_count" => scan_count = parse_value(),
+            b"updated_at" => updated_at = parse_value(),
+            _ => {}
         }
     }
-    scan_count.ok_or(ReplyError::Unexpected("the shipment has no scan_count"))
+    Ok(ScanState {
+        scan_count: scan_count.ok_or(ReplyError::Unexpected("the shipment has no scan_count"))?,
+        updated_at: updated_at.ok_or(ReplyError::Unexpected("the shipment has no updated_at"))?,
+    })
 }
 
 impl Traffic for ReadTraffic {
@@ -118,10 +128,16 @@ impl Traffic for ReadTraffic {
         )?;
         match shape {
             Shape::Scan => {
-                let scan_count = read_scan_count(shipment, reply)?;
+                let state = read_scan_state(shipment, reply)?;
                 let event_count = self.check_events(shipment, reply)?;
+                let min_count = match &self.recent_scans {
+                    Some(scans) => scans.count_required_events(shipment, state, get_unix_micros()),
+                    None => state.scan_count,
+                };
+                let [min_count, max_count] =
+                    [min_count, state.scan_count].map(|count| count.min(EVENT_LIMIT));
                 require_that(
-                    event_count == scan_count.min(EVENT_LIMIT),
+                    (min_count..=max_count).contains(&event_count),
                     "the number of events contradicts scan_count",
                 )?;
                 statistics.returned_event_count += event_count;

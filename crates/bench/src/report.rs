@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use crate::node_monitor::NodeFigures;
 use crate::{
     Failures, ImportReport, LoadOptions, LoadStatistics, Percentiles, Rate, SHIPMENT_SIZE_BYTES,
     Statistics,
@@ -14,8 +15,7 @@ const MAX_P99_MILLIS: f64 = 10.0;
 const MAX_COMMIT_MILLIS: f64 = 100.0;
 const LAG_LIMIT_MILLIS: f64 = 1000.0;
 
-pub(crate) const TABLE_HEADER: &str =
-    "  time  commits/s    p50    p99     max    reads/s    p50    p99     max  max lag  errors";
+pub(crate) const TABLE_HEADER: &str = "  time  commits/s    p50    p99     max    reads/s    p50    p99     max  max lag  errors  backlog  disk GB";
 
 /// The result of a benchmark.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -35,6 +35,8 @@ pub(crate) struct TrafficReport {
     latency_ms: Percentiles,
     send_delay_ms: Percentiles,
     unanswered_count: u64,
+    /// Requests that were due but unanswered at the end of the period.
+    backlog_count: u64,
 }
 
 impl TrafficReport {
@@ -43,6 +45,7 @@ impl TrafficReport {
             rate: (statistics.success_count as f64 / duration.as_secs_f64()).round() as u64,
             latency_ms: statistics.latency.get_percentiles(),
             unanswered_count: statistics.unanswered_count,
+            backlog_count: statistics.backlog_count,
             send_delay_ms: statistics.send_delay.get_percentiles(),
         }
     }
@@ -133,6 +136,7 @@ pub(crate) enum Record<'a> {
     Window {
         #[serde(flatten)]
         figures: &'a PeriodReport,
+        nodes: &'a NodeFigures,
         violations: &'a [String],
     },
     Import(&'a ImportReport),
@@ -144,10 +148,14 @@ impl fmt::Display for Record<'_> {
         match self {
             Self::Window {
                 figures,
+                nodes,
                 violations,
             } => {
                 write!(formatter, "{:4} s ", figures.end_s)?;
                 figures.write_figures(formatter)?;
+                let backlog_count = figures.commits.backlog_count + figures.reads.backlog_count;
+                let disk_gb = nodes.max_disk_bytes as f64 / 1e9;
+                write!(formatter, " {backlog_count:8} {disk_gb:8.1}")?;
                 (violations.iter()).try_for_each(|violation| write!(formatter, "  {violation}"))
             }
             Self::Import(import) => write!(

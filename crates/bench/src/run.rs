@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::time::{ClockId, clock_gettime};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::background::BackgroundThread;
 use crate::ledger::get_unix_micros;
+use crate::node_monitor::{NodeFigures, monitor_nodes};
 use crate::report::{PeriodReport, Record, Summary, TABLE_HEADER};
 use crate::{
     BenchOptions, Failures, ImportMode, ImportReport, Load, LoadStatistics, Topology, Verdict,
@@ -16,6 +18,8 @@ use crate::{
 };
 
 const FIRST_IMPORT_DELAY: Duration = Duration::from_secs(3);
+/// Above the index of every shipment that commits address.
+const FIRST_REPLACED_INDEX: u64 = 1 << 31;
 
 /// Runs the ledger load on `topology` and prints its report on standard output. No other client
 /// may write to the ledger's tables meanwhile, unless `options.load.read_only` is set.
@@ -38,6 +42,7 @@ pub async fn run_benchmark(topology: &Topology, options: &BenchOptions) -> Resul
     let initial_sums = sum_counters_by_node(topology, table).await?;
     let initial_sums: Vec<u64> = initial_sums.into_iter().collect::<Result<_>>()?;
 
+    let nodes = monitor_nodes(topology)?;
     let load = Load::start(topology, &options.load)?;
     sleep(Duration::from_secs(options.warm_up.into())).await;
     let mut total = load.take_statistics();
@@ -46,7 +51,7 @@ pub async fn run_benchmark(topology: &Topology, options: &BenchOptions) -> Resul
         writeln!(std::io::stdout(), "{TABLE_HEADER}")?;
     }
     let initial_cpu_time = get_cpu_time();
-    let measurement = Measurement::new(options).run(topology, load).await?;
+    let measurement = Measurement::new(options, nodes).run(topology, load).await?;
     let duration = measurement.duration;
     let generator_cores = (get_cpu_time() - initial_cpu_time).div_duration_f64(duration);
     let figures = PeriodReport::new(&measurement.statistics, duration, duration);
@@ -91,6 +96,7 @@ pub async fn run_benchmark(topology: &Topology, options: &BenchOptions) -> Resul
 /// The measured part of a benchmark.
 struct Measurement<'a> {
     options: &'a BenchOptions,
+    nodes: watch::Receiver<NodeFigures>,
     start: Instant,
     /// The time from `start` to the end of the last window.
     duration: Duration,
@@ -102,9 +108,10 @@ struct Measurement<'a> {
 }
 
 impl<'a> Measurement<'a> {
-    fn new(options: &'a BenchOptions) -> Self {
+    fn new(options: &'a BenchOptions, nodes: watch::Receiver<NodeFigures>) -> Self {
         Self {
             options,
+            nodes,
             start: Instant::now(),
             duration: Duration::ZERO,
             statistics: LoadStatistics::default(),
@@ -139,7 +146,7 @@ impl<'a> Measurement<'a> {
                         && running_import.is_none()
                         && self.start.elapsed() < planned_duration =>
                 {
-                    running_import = Some(start_import(topology, self.options)?);
+                    running_import = Some(start_import(topology, self.options, self.count_ended_imports())?);
                 }
                 Some(result) = async { Some(running_import.as_mut()?.join().await) } => {
                     match result {
@@ -158,8 +165,11 @@ impl<'a> Measurement<'a> {
     fn get_next_import_start(&self) -> Option<Duration> {
         let interval = Duration::from_secs(self.options.import_interval.into());
         let has_imports = !interval.is_zero() && !self.options.load.read_only;
-        let ended_count = self.imports.len() as u32 + self.failed_imports.count as u32;
-        has_imports.then(|| FIRST_IMPORT_DELAY + interval * ended_count)
+        has_imports.then(|| FIRST_IMPORT_DELAY + interval * self.count_ended_imports())
+    }
+
+    fn count_ended_imports(&self) -> u32 {
+        self.imports.len() as u32 + self.failed_imports.count as u32
     }
 
     fn record_window(&mut self, statistics: LoadStatistics, end: Duration) -> Result<()> {
@@ -171,6 +181,7 @@ impl<'a> Measurement<'a> {
         self.failed_window_count += u32::from(!violations.is_empty());
         let record = Record::Window {
             figures: &figures,
+            nodes: &self.nodes.borrow().clone(),
             violations: &violations,
         };
         print_record(&record, self.options)
@@ -180,6 +191,7 @@ impl<'a> Measurement<'a> {
 fn start_import(
     topology: &Topology,
     options: &BenchOptions,
+    import_index: u32,
 ) -> Result<BackgroundThread<ImportReport>> {
     let (row_count, style) = (options.import_rows, options.load.rows);
     // The clock provides indexes and revisions that no preload or earlier import has used.
@@ -190,6 +202,14 @@ fn start_import(
             ImportMode::Merge {
                 revision: unused_number,
             },
+        )
+    } else if let Some(retention) = options.load.retention {
+        let slot = import_index % retention.div_ceil(options.import_interval);
+        let first_index = FIRST_REPLACED_INDEX + u64::from(slot) * row_count;
+        let start_time = get_unix_micros();
+        (
+            first_index..first_index + row_count,
+            ImportMode::Replace { start_time },
         )
     } else {
         (unused_number..unused_number + row_count, ImportMode::Create)

@@ -109,6 +109,8 @@ pub struct Statistics {
     pub success_count: u64,
     /// Requests that still had no reply when the generator exited.
     pub unanswered_count: u64,
+    /// Requests that were due but unanswered at the end of the period.
+    pub backlog_count: u64,
     /// The events of the acknowledged commits.
     pub committed_events: EventSet,
     /// The events that reads returned.
@@ -126,6 +128,7 @@ impl Statistics {
         self.send_delay.drain_from(&mut other.send_delay);
         self.success_count += std::mem::take(&mut other.success_count);
         self.unanswered_count += std::mem::take(&mut other.unanswered_count);
+        self.backlog_count += std::mem::take(&mut other.backlog_count);
         self.returned_event_count += std::mem::take(&mut other.returned_event_count);
         (self.committed_events).merge(std::mem::take(&mut other.committed_events));
         self.errors.merge(std::mem::take(&mut other.errors));

@@ -41,7 +41,8 @@ fn bench_gets_right_answers_while_verify_compares_the_nodes() {
 fn bench_gets_right_answers_for_every_shape_with_varied_rows_and_histories() {
     let directory = tempdir().unwrap();
     let cluster = TestCluster::start(directory.path(), 1);
-    let options = "--duration 1 --rows varied --history-events 6 --drift 20";
+    let options = "--duration 1 --rows varied --history-events 6 --drift 20 --burst-factor 4 \
+                   --connection-skew 1";
     for shape in ["scan", "hot-column", "any-column", "replace", "transfer"] {
         let output = cluster.run_client_command(&format!("{SMALL_LOAD} {options} --shape {shape}"));
         assert!(
@@ -70,6 +71,34 @@ fn merging_import_loses_no_update_of_the_load() {
     );
     let summary = output.parse_json_lines().pop().unwrap();
     assert_eq!(summary["import_count"], 1, "{summary}");
+}
+
+#[tokio::test]
+async fn bench_with_retention_stops_the_growth_and_still_requires_young_events() {
+    let directory = tempdir().unwrap();
+    let cluster = TestCluster::start(directory.path(), 1);
+    let client = Client::connect(&cluster.addresses).await.unwrap();
+    let count_rows = async |table| {
+        let rows = client.scan::<Row>(&Scan::new(table, 10_000)).await;
+        rows.unwrap().len() as u64
+    };
+    let arguments = SMALL_LOAD.replace("5000", "50");
+    let output = cluster.run_client_command(&format!(
+        "{arguments} --duration 5 --retention 1 --import-interval 1"
+    ));
+    let summary = output.parse_json_lines().pop().unwrap();
+    assert_eq!(summary["wrong_answers"]["count"], 0, "{summary}");
+    assert_eq!(summary["errors"]["count"], 0, "{summary}");
+    assert_eq!(count_rows("shipments").await, 150);
+    let commit_count = summary["acknowledged_commit_count"].as_u64().unwrap();
+    assert!(count_rows("events").await < commit_count);
+
+    let mut transaction = Transaction::new();
+    transaction.delete_range("events", "A", "Z");
+    client.commit(&transaction).await.unwrap();
+    let output = cluster.run_client_command(&format!("{arguments} --duration 1 --retention 3600"));
+    let summary = output.expect_status(1).parse_json_lines().pop().unwrap();
+    assert_eq!(summary["verdict"], "wrong_answers");
 }
 
 #[tokio::test]
