@@ -4,7 +4,7 @@
 # A patch with a line `Directed test: NAME` must also fail that test of waybill-replication.
 # One with a line `Simulation: missed` need only fail that test, because the quick seeds miss the bug.
 # Arguments name the patches to run, without `.patch`; the default is all of them.
-# `--check` only checks that all patches apply.
+# There is one worker per 8 cores. `--check` only checks that all patches apply.
 set -euo pipefail
 # shellcheck source=scripts/toolchain.sh
 source "$(dirname "$0")/toolchain.sh"
@@ -35,15 +35,21 @@ if [[ ${1:-} == --check ]]; then
 fi
 
 # Separate from other builds, and kept so that the next run reuses the dependencies.
-CARGO_TARGET_DIR=$(realpath --canonicalize-missing "${CARGO_TARGET_DIR:-target}/mutation-tests")
-export CARGO_TARGET_DIR
+target_directory=$(realpath --canonicalize-missing "${CARGO_TARGET_DIR:-target}/mutation-tests")
+source_directory=$PWD
+copies=$(mktemp --directory)
+trap 'rm -rf "$copies"' EXIT
+# Each patch changes a few lines, so most of the previous build still applies.
+export CARGO_INCREMENTAL=1
 
-copy=$(mktemp --directory)
-trap 'rm -rf "$copy"' EXIT
-cp -r Cargo.toml Cargo.lock crates "$copy"
-cd "$copy"
-git init --quiet
-git add --all
+# Changes to a new copy of the tree in the directory $1.
+enter_copy() {
+    mkdir "$1"
+    cd "$1"
+    cp -r "$source_directory"/{Cargo.toml,Cargo.lock,crates} .
+    git init --quiet
+    git add --all
+}
 
 test_command=(cargo test --locked --package waybill-simulation --test seeds)
 
@@ -77,12 +83,8 @@ exit_with_output() {
     exit_with_error "$1"
 }
 
-for name in "${names[@]}"; do
-    check_directed_test "$name" ok || exit_with_output "the directed test of $name.patch does not pass"
-done
-run_tests || exit_with_output "the tests fail without a mutation"
-
-for name in "${names[@]}"; do
+check_patch() {
+    local name=$1 checks
     apply_patch "$name"
     run_tests --no-run || exit_with_output "$name.patch no longer compiles"
     if grep --quiet --line-regexp 'Simulation: missed' "$patch_directory/$name.patch"; then
@@ -98,4 +100,33 @@ for name in "${names[@]}"; do
     check_directed_test "$name" FAILED || exit_with_output "the directed test misses $name.patch"
     printf '%-32s caught by %s\n' "$name" "$checks"
     git checkout --quiet -- crates
+}
+
+# Checks every patch that no other worker has taken. $1 is the worker's index.
+run_worker() {
+    enter_copy "$copies/$1"
+    export CARGO_TARGET_DIR=$PWD/target
+    cp -a "$target_directory" "$CARGO_TARGET_DIR"
+    for name in "${names[@]}"; do
+        if mkdir "$copies/$name.taken" 2>/dev/null; then check_patch "$name"; fi
+    done
+}
+
+enter_copy "$copies/unchanged"
+export CARGO_TARGET_DIR=$target_directory
+for name in "${names[@]}"; do
+    check_directed_test "$name" ok || exit_with_output "the directed test of $name.patch does not pass"
 done
+run_tests || exit_with_output "the tests fail without a mutation"
+rm -rf "$target_directory/debug/incremental"
+
+worker_ids=()
+for ((index = 0; index <= ($(nproc) - 1) / 8; index++)); do
+    run_worker "$index" &
+    worker_ids+=($!)
+done
+status=0
+for worker_id in "${worker_ids[@]}"; do
+    wait "$worker_id" || status=1
+done
+exit "$status"
