@@ -28,10 +28,11 @@ The additions found two holes in the rules for named followers, before their cod
 
 They also showed a limit. A sole voter commits its epoch frame alone, so a rollback across its restart loses the commits that it has not shipped. With a second voter, that rollback is detected.
 
-**Open: a clone during the rise of k from 0** (`limit-clone-during-growth`). The implementation lets a primary with k = 0 commit once a quorum has stored its term, before any follower has its epoch frame (`StoredPrimaryTerm`).
-With that rule the model finds this in six steps. The primary logs the rise, and no follower gets it. Its clone from before that wins the next term, and acknowledges a commit alone. The original's membership is
-synchronous, so its next election ignores the stored term, and that commit is lost. `check_last_primary` has the same condition; the history was not run on the code.
-Applying the check during a rise would close it, but then a primary that dies in that moment needs an operator. The safe scenario `growth` now has a restart instead of a copy.
+**A clone during the rise of k from 0.** The implementation lets a primary with k = 0 commit once a quorum has stored its term, before any follower has its epoch frame (`StoredPrimaryTerm`).
+With that rule the model found a loss in six steps, which [the code had too](bug-clone-during-rise-of-k.md). `StoredPrimaryTermDuringRise` closes it: `growth` has 9.8 million states with a copy, and no violation.
+
+Two later rules have scenarios of their own: `ClockGap` ([LSNs after a rollback](bug-lossy-repair-reuses-lsns.md#the-lsns-of-a-rollback), 663,025 states) and
+`ForcedPrefersCommits` ([a forced promotion after a clone](bug-forced-promotion-prefers-empty-term.md), 621,816 states). The model's clock ticks once for each frame of any log.
 
 **A wrong guess.** The first version promised every frame that a follower holds. That failed in six scenarios, and all traces had a primary ship a frame that it had
 inherited, while a candidate of a term in between could still win. That candidate can never commit, so the promise was too strong: it now covers the frames of the shipping primary's own term.

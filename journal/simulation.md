@@ -179,7 +179,7 @@ Of 3,000 random histories at 1c5acbc, four failed. One was a loop of elections a
 - The operator's removal of a surplus voter does not count as an active declaration, so the wait seems to end by itself (`old-disks --sync-followers 0`, 5400014146).
 - After a declaration, a forced promotion retries by itself, which `RepeatedOverride` forbids (`transitions` 40464).
 - The operator never changes `--follow`. That is the step for a copy that knows no address (`transitions` 40145), and for a primary whose spare followers are all behind a relay (`old-disks --sync-followers 2`, 5200016303).
-- With k = 0, a clone wins a term but accepts no write, and a follower fetches the original's further commits. A forced promotion prefers the later term and discards them, which violates `ForcedLoss` (random history `Clone` 10306).
+- Random history `Clone` 10306 was [a defect of the product](bug-forced-promotion-prefers-empty-term.md).
 
 ## Planted bugs
 

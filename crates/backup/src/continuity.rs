@@ -9,7 +9,9 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use tokio::time::timeout;
 use waybill_client::{Connection, Connector};
-use waybill_engine::{CheckpointPin, Epoch, STORE_DIRECTORY_NAME, get_epoch_id, list_jumps};
+use waybill_engine::{
+    CheckpointPin, Epoch, STORE_DIRECTORY_NAME, get_epoch, get_epoch_id, list_jumps,
+};
 use waybill_replication::protocol::CopyRequest;
 use waybill_replication::{CopyEvent, CopyStream, OfferedCheckpoint};
 use waybill_wal::{DatabaseId, Lsn};
@@ -37,27 +39,30 @@ pub async fn check_continuity(
     stream: &mut CopyStream,
     is_same_database: bool,
 ) -> Result<Lsn> {
-    let (pin, epochs) = read_epochs(offered)?;
-    let (earlier, later) = epochs.split_at(epochs.partition_point(|epoch| epoch.first_lsn <= lsn));
-    // The node's last frame at or below `lsn`, and its epoch.
-    let mut kept_lsn = later
-        .first()
-        .map_or(pin.position.lsn, |next| next.previous_lsn)
-        .min(lsn);
-    let mut epoch_id = earlier.last().map(|epoch| epoch.id);
-    while pin.position.lsn < lsn && stream.get_position().lsn < lsn {
+    let (pin, mut epochs) = read_epochs(offered)?;
+    let mut last_lsn = pin.position.lsn;
+    while last_lsn < lsn {
         match stream.receive_event().await? {
             CopyEvent::Heartbeat(heartbeat) => {
                 ensure!(heartbeat.is_serving, UnsuitableNode::NotServing)
             }
             CopyEvent::Frames(batch) => {
-                for frame in &batch.split_after(lsn).0.split_after(kept_lsn).1 {
-                    (kept_lsn, epoch_id) = (frame.lsn, get_epoch_id(&frame).or(epoch_id));
+                for frame in &batch.split_after(last_lsn).1 {
+                    epochs.extend(get_epoch(&frame, last_lsn));
+                    last_lsn = frame.lsn;
                 }
             }
             CopyEvent::FileChunk { .. } => {}
         }
     }
+    let (earlier, later) = epochs.split_at(epochs.partition_point(|epoch| epoch.first_lsn <= lsn));
+    let discarding_epoch = later.first().filter(|next| next.previous_lsn < lsn);
+    // A restart skips the LSNs that a rollback may have lost, but nobody has accepted that loss.
+    let is_jump = |epoch: &Epoch| list_jumps(&epochs).any(|jump| jump == epoch);
+    ensure!(discarding_epoch.is_none_or(is_jump), HistoryConflict(lsn));
+    // The node's last frame at or below `lsn`, and its epoch.
+    let kept_lsn = discarding_epoch.map_or(lsn, |epoch| epoch.previous_lsn);
+    let epoch_id = earlier.last().map(|epoch| epoch.id);
     let is_continuous = match find_archived_epoch_id(writer, lsn, kept_lsn).await? {
         Some(id) => epoch_id == Some(id),
         None => is_same_database,

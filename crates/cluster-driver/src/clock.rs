@@ -1,13 +1,13 @@
 //! The time of a cluster, and the clocks of its machines.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use waybill_engine::Clock;
 
 /// The terms and LSNs of a forced promotion derive from the Unix time, so it has a realistic size.
-const START_UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
+const START_UNIX_TIME_S: u64 = 1_800_000_000;
 
 /// The time since the start of a cluster, in whole microseconds. Clones share it.
 #[derive(Clone, Default)]
@@ -32,6 +32,7 @@ impl VirtualTime {
             discarded: Self::default(),
             origin,
             skew,
+            step_s: AtomicI64::new(0),
         })
     }
 }
@@ -42,12 +43,18 @@ pub struct NodeClock {
     discarded: VirtualTime,
     origin: Duration,
     skew: Duration,
+    step_s: AtomicI64,
 }
 
 impl NodeClock {
     /// Makes the clock miss the last `duration`.
     pub fn discard_time(&self, duration: Duration) {
         self.discarded.advance_time(duration);
+    }
+
+    /// Makes the Unix time wrong by `step_s` seconds.
+    pub fn set_unix_time_step(&self, step_s: i64) {
+        self.step_s.store(step_s, Relaxed);
     }
 }
 
@@ -57,6 +64,7 @@ impl Clock for NodeClock {
     }
 
     fn get_unix_time(&self) -> Duration {
-        START_UNIX_TIME + self.skew + (self.get_monotonic_time() - self.origin)
+        let start_time_s = START_UNIX_TIME_S.saturating_add_signed(self.step_s.load(Relaxed));
+        Duration::from_secs(start_time_s) + self.skew + (self.get_monotonic_time() - self.origin)
     }
 }

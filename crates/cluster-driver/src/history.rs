@@ -259,7 +259,7 @@ impl EpochTree {
                 .any(|earlier| {
                     let later = &self.records[earlier.epoch_index];
                     // The clone of an asynchronous primary can lead while its original still commits.
-                    let is_clone = later.has_accepted_writes
+                    let is_clone = later.exposed_lsn > later.epoch.first_lsn
                         && later.author_index != record.author_index
                         && record.has_unshipped_commits;
                     (later.is_forced || is_clone)

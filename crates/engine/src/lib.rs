@@ -58,7 +58,8 @@ pub use digest::{RangeDigest, compute_cancellable_digest, compute_digest, comput
 pub use disk_space::DiskLevel;
 pub use feed::{Change, FeedSink};
 pub use format::inspect::{
-    get_commit_time, get_commit_uptime_ms, get_epoch_id, get_epoch_term, is_maintenance_commit,
+    get_commit_time, get_commit_uptime_ms, get_epoch, get_epoch_id, get_epoch_term,
+    is_maintenance_commit,
 };
 pub use format::patch::decode_patch;
 pub use format::returned_values::ReturnedValues;
@@ -80,7 +81,8 @@ pub use runtime::workers::Workers;
 pub use stage::{Stage, StepResult};
 pub use table_repair::{RepairError, RepairStatistics, TableRepair, answer_repair_request};
 pub use term::{
-    GENERATION_DISTANCE, TERM_LSN_GAP, get_election_lsn, is_same_generation, list_jumps,
+    GENERATION_DISTANCE, TERM_LSN_GAP, get_election_lsn, get_restart_lsn, is_same_generation,
+    list_jumps,
 };
 pub use trace::{
     Activity, ActivitySet, CommitBreakdown, CommitStage, Milestone, Trace, VoterTrace,

@@ -14,6 +14,9 @@ pub const GENERATION_DISTANCE: u64 = 1 << 16;
 /// half as many uncommitted frames, so no two terms share an LSN.
 pub const TERM_LSN_GAP: Lsn = 1 << 24;
 
+/// The least number of LSNs that a promotion skips if it may discard commits.
+const MIN_JUMP_GAP: Lsn = (1 << 40) - 1;
+
 /// Returns whether no forced promotion lies between `earlier_term` and `later_term`.
 pub fn is_same_generation(earlier_term: u64, later_term: u64) -> bool {
     later_term.saturating_sub(earlier_term) < GENERATION_DISTANCE
@@ -25,13 +28,25 @@ pub fn get_election_lsn(last_lsn: Lsn, last_term: u64, term: u64) -> Lsn {
     (last_lsn + 1).saturating_add(term_count.saturating_mul(TERM_LSN_GAP))
 }
 
-/// Returns the `epochs` that skip LSNs which clients may know: those of a forced promotion, of a
-/// restore, and of a primary that has lost frames. The gap of an election holds no such LSN.
+/// Returns the LSN of an election's epoch after the frame `last_lsn`: `min_lsn`, or slightly more if
+/// [`list_jumps`] would take that for a jump.
+pub fn get_restart_lsn(last_lsn: Lsn, min_lsn: Lsn) -> Lsn {
+    match min_lsn - last_lsn - 1 {
+        ..MIN_JUMP_GAP => min_lsn,
+        gap => last_lsn + 1 + gap.next_multiple_of(TERM_LSN_GAP),
+    }
+}
+
+/// Returns the `epochs` that give up commits: those of a forced promotion, of a restore, and of a
+/// primary that knows that it has lost frames. A restore keeps the term. An election skips fewer LSNs
+/// than the others, or a multiple of [`TERM_LSN_GAP`].
 pub fn list_jumps(epochs: &[Epoch]) -> impl Iterator<Item = &Epoch> {
     let pairs = epochs.windows(2).filter(|pair| {
-        let (last_term, epoch) = (pair[0].term, pair[1]);
-        epoch.first_lsn > epoch.previous_lsn + 1
-            && epoch.first_lsn != get_election_lsn(epoch.previous_lsn, last_term, epoch.term)
+        let gap = pair[1].first_lsn - pair[1].previous_lsn - 1;
+        match pair[0].term == pair[1].term || !is_same_generation(pair[0].term, pair[1].term) {
+            true => gap > 0,
+            false => gap >= MIN_JUMP_GAP && !gap.is_multiple_of(TERM_LSN_GAP),
+        }
     });
     let first = (epochs.first()).filter(|epoch| epoch.first_lsn > epoch.previous_lsn + 1);
     first.into_iter().chain(pairs.map(|pair| &pair[1]))
@@ -46,7 +61,15 @@ mod tests {
         let mut epochs = Vec::new();
         let mut last_lsn = 0;
         // (term, skipped LSNs)
-        for (term, gap) in [(1, 0), (3, 2 * TERM_LSN_GAP), (3, 9), (4, 0), (5, 1 << 40)] {
+        for (term, gap) in [
+            (1, 0),
+            (3, 2 * TERM_LSN_GAP),
+            (3, 9),
+            (4, 777),
+            (5, MIN_JUMP_GAP),
+            (6, get_restart_lsn(0, 3 << 40) - 1),
+            (7 + GENERATION_DISTANCE, 1 << 40),
+        ] {
             epochs.push(Epoch {
                 id: epochs.len() as u64,
                 term,
@@ -56,6 +79,6 @@ mod tests {
             last_lsn += gap + 10;
         }
         let ids: Vec<u64> = list_jumps(&epochs).map(|epoch| epoch.id).collect();
-        assert_eq!(ids, [2, 4]);
+        assert_eq!(ids, [2, 4, 6]);
     }
 }

@@ -5,8 +5,9 @@ use waybill_failover_model::{SAFE_SCENARIOS, UNSAFE_SCENARIOS, explore_states};
 const THREAD_COUNT: usize = 2;
 
 /// Each has fewer than two million states.
-const SMALL_SCENARIO_NAMES: [&str; 10] = [
+const SMALL_SCENARIO_NAMES: [&str; 11] = [
     "asynchronous-pair",
+    "asynchronous-rollback",
     "forced-asynchronous-pair",
     "forced-long-tail",
     "named-follower",

@@ -4,7 +4,7 @@ use waybill_engine::{Database, Epoch, LoggedMembership, list_jumps};
 use waybill_wal::Lsn;
 
 use crate::failover::names_followers;
-use crate::protocol::{CommittedFrame, EpochIdentity, LogRank, MemberList};
+use crate::protocol::{CommitMode, CommittedFrame, EpochIdentity, LogRank, MemberList};
 
 /// Returns the epoch of the frame at `lsn`.
 pub(crate) fn find_epoch(database: &Database, lsn: Lsn) -> Option<EpochIdentity> {
@@ -21,6 +21,15 @@ pub(crate) fn get_frame_rank(database: &Database, lsn: Lsn) -> LogRank {
 
 pub(crate) fn get_log_rank(database: &Database) -> LogRank {
     get_frame_rank(database, database.get_appended_position().lsn)
+}
+
+/// Returns the last LSN before the epoch frames with which the log ends.
+pub(crate) fn find_lsn_before_empty_epochs(database: &Database) -> Lsn {
+    let last_lsn = database.get_appended_position().lsn;
+    (database.get_epochs().iter().rev()).fold(last_lsn, |lsn, epoch| match lsn == epoch.first_lsn {
+        true => epoch.previous_lsn,
+        false => lsn,
+    })
 }
 
 pub(crate) fn get_last_epoch_id(database: &Database) -> Option<u64> {
@@ -50,12 +59,17 @@ pub(crate) fn get_accepted_loss_term(database: &Database) -> u64 {
 
 /// Returns the members in `logged`, which is a frame of `term`.
 pub(crate) fn create_member_list(term: u64, logged: &LoggedMembership) -> MemberList {
+    let membership = &logged.membership;
     MemberList {
         rank: LogRank {
             term,
             lsn: logged.lsn,
         },
-        peers: logged.membership.list_members().cloned().collect(),
-        is_required: names_followers(&logged.membership),
+        peers: membership.list_members().cloned().collect(),
+        mode: match (membership.is_synchronous(), names_followers(membership)) {
+            (false, _) => CommitMode::Asynchronous,
+            (true, true) => CommitMode::Transitional,
+            (true, false) => CommitMode::Synchronous,
+        },
     }
 }

@@ -1,8 +1,9 @@
 //! Single fields of a frame, for tools that copy the log without replaying it.
 
-use waybill_wal::Frame;
+use waybill_wal::{Frame, Lsn};
 
 use super::payload::{CommitHeader, Payload};
+use crate::Epoch;
 
 /// Returns the wall time of a commit frame in microseconds since the Unix epoch.
 pub fn get_commit_time(frame: &Frame<'_>) -> Option<u64> {
@@ -17,6 +18,14 @@ pub fn get_commit_uptime_ms(frame: &Frame<'_>) -> Option<u64> {
 /// Returns whether `frame` is a commit that the primary has made by itself, to maintain an index.
 pub fn is_maintenance_commit(frame: &Frame<'_>) -> bool {
     decode_commit_header(frame).is_some_and(|header| header.is_maintenance)
+}
+
+/// Returns the epoch that an epoch frame starts after the frame at `previous_lsn`.
+pub fn get_epoch(frame: &Frame<'_>, previous_lsn: Lsn) -> Option<Epoch> {
+    match Payload::decode(frame) {
+        Ok(Payload::Epoch { header, .. }) => Some(Epoch::new(&header, frame.lsn, previous_lsn)),
+        _ => None,
+    }
 }
 
 /// Returns the id of the epoch that an epoch frame starts.

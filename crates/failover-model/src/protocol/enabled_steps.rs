@@ -172,11 +172,17 @@ impl State {
         candidate: usize,
         term: u8,
     ) -> bool {
+        let peer = self.directories[candidate];
+        let prefers_commits = peer.lost_nodes != 0
+            && peer.term == term
+            && scenario.has_rule(Rule::ForcedPrefersCommits);
         term > self.directories[directory].term
+            && !(prefers_commits && self.displaces_log(directory, candidate))
             && self.get_member_nodes(self.get_membership(candidate))
                 & (1 << self.get_node(directory))
                 != 0
             && (self.get_log_rank(candidate) >= self.get_log_rank(directory)
+                || (prefers_commits && self.displaces_log(candidate, directory))
                 || !scenario.has_rule(Rule::LogComparison))
     }
 

@@ -4,7 +4,7 @@ use super::{Frame, FrameKind, Promise, State};
 use crate::scenario::Scenario;
 
 impl State {
-    pub(super) fn check_invariants(&self) -> Result<(), &'static str> {
+    pub(super) fn check_invariants(&self, scenario: &Scenario) -> Result<(), &'static str> {
         let frames = &self.frames[..self.frame_count as usize];
         let mut exposed_frames = 0u16;
         for (index, frame) in frames.iter().enumerate() {
@@ -23,6 +23,16 @@ impl State {
                 {
                     return Err("NoLoss: the primary of a later term lacks an acknowledged frame");
                 }
+                if scenario.is_rollback
+                    && frame.kind == FrameKind::Data
+                    && starts_term(other)
+                    && other_index > index
+                    && other.lsn <= frame.lsn
+                {
+                    return Err(
+                        "UniqueLsn: an epoch starts at or below the LSN of an earlier commit",
+                    );
+                }
                 if other_index < index
                     && other.term == frame.term
                     && starts_term(frame)
@@ -37,28 +47,32 @@ impl State {
                 .filter(|index| exposed_frames & (1 << index) != 0)
                 .map(|index| frames[index].lsn)
         };
-        if exposed_lsns()
-            .enumerate()
-            .any(|(index, lsn)| exposed_lsns().take(index).any(|other| other == lsn))
+        if !scenario.forces_beside_clone()
+            && exposed_lsns()
+                .enumerate()
+                .any(|(index, lsn)| exposed_lsns().take(index).any(|other| other == lsn))
         {
             return Err("UniqueLsn: clients have seen two frames with one LSN");
         }
         Ok(())
     }
 
-    /// A forced promotion may give up only the acknowledged frames that no supporter holds.
+    /// A forced promotion may give up only the acknowledged frames that no supporter holds. Of two
+    /// forks of an asynchronous primary it keeps one with commits.
     pub(super) fn check_forced_vote(
         &self,
         candidate: usize,
         supporter: usize,
     ) -> Result<(), &'static str> {
         let is_discarded = |index: usize| {
+            let is_commit = self.frames[index].kind == FrameKind::Data
+                || !self.displaces_log(candidate, supporter);
             self.frames[index].promise == Promise::Durable
+                && is_commit
                 && !self.is_prefix(index as u8, self.directories[candidate].last_frame)
         };
-        match self
-            .list_frames(self.directories[supporter].last_frame)
-            .any(is_discarded)
+        match (self.list_frames(self.directories[supporter].last_frame)).any(is_discarded)
+            || self.displaces_log(supporter, candidate)
         {
             true => {
                 Err("ForcedLoss: a forced promotion discards an acknowledged frame of a supporter")

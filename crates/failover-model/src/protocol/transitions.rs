@@ -158,6 +158,6 @@ impl State {
             Step::StartRound { directory } => self.start_round(scenario, directory)?,
             Step::EchoRound { directory } => self.echo_round(scenario, directory)?,
         }
-        self.check_invariants()
+        self.check_invariants(scenario)
     }
 }

@@ -387,7 +387,9 @@ impl FailureDetector {
         // A node that has only withheld its pre-vote is not missing.
         let wait = match &mandate {
             Err(wait) if wait.reason == WaitReason::LsnLimit => {
-                if node.get_role() == Role::Primary && support.find_source().is_none() {
+                if node.get_role() == Role::Primary
+                    && support.find_source(Mandate::Ordinary).is_none()
+                {
                     node.update_shared(|shared| shared.allow_reads());
                 }
                 Some(wait.clone())

@@ -12,7 +12,8 @@
 //! 6. **An empty or copied directory** takes a new node id.
 //! 7. **Asynchronous replication** commits data on the primary's sync. An election then needs the last
 //!    primary, and all members if that has restarted ([`support`]).
-//! 8. **LSNs** of two terms never meet, because a synchronous epoch skips a range for each term.
+//! 8. **LSNs** of two terms never meet, because a synchronous epoch skips a range for each term. That of
+//!    a restarted asynchronous primary skips to one LSN for each microsecond since its last election.
 //! 9. **A forced promotion** is the only override. It starts a generation, jumps, and keeps the whole
 //!    most advanced log. Its supporters become the voters.
 //! 10. **Enrollment** uses only rule 4 ([`enrollment`]).

@@ -305,7 +305,9 @@ impl<'a> Support<'a> {
 
     fn check_last_primary(&self) -> Result<(), WaitStatus> {
         let membership = self.get_membership();
-        if !needs_last_primary(membership) || self.list_last_primaries().next().is_some() {
+        // This log may have raised k after the point from which a clone has led a later term.
+        let is_needed = needs_last_primary(membership) || self.get_primary_term() > self.log.term;
+        if !is_needed || self.list_last_primaries().next().is_some() {
             return Ok(());
         }
         let later_primary = (self.list_members())
@@ -377,7 +379,7 @@ impl<'a> Support<'a> {
             // A follower stores the name of a new one before that gets any frame.
             let lists = self.list_members().map(|state| &state.members);
             let later_lists =
-                lists.filter(|members| members.is_required && members.rank > self.log);
+                lists.filter(|members| members.is_required() && members.rank > self.log);
             peers.extend(later_lists.flat_map(|members| members.peers.iter().cloned()));
             let record = self.context.node.get_record();
             let stored = record.required_peers.iter();
@@ -550,32 +552,28 @@ impl<'a> Support<'a> {
 
     /// Fails if a node has applied a commit that the most advanced log of the supporters lacks.
     fn check_later_commits(&self) -> Result<(), WaitStatus> {
+        let source = self.find_source(Mandate::Ordinary);
         // The check is repeated once that log is fetched, unless it is a primary's.
-        if self.find_source().is_some()
-            || self
-                .supporters
-                .iter()
-                .any(|state| state.role == Role::Primary)
-        {
-            return Ok(());
-        }
+        let is_premature =
+            source.is_some() || (self.supporters.iter()).any(|state| state.role == Role::Primary);
         let (epochs, loss_term) = (self.database.get_epochs(), self.get_accepted_loss_term());
         let has_later_commits = |state: &&MemberState| {
-            !self.is_lost(state.peer.node_id)
+            !is_premature
                 && (state.committed)
                     .is_some_and(|frame| frame.is_lost_in(&epochs, self.log.lsn, loss_term))
         };
-        let states = self.context.outage.last_answers.values();
-        let peers: Vec<Peer> = (states
+        let peers: Vec<Peer> = (self.context.outage.last_answers.values())
             .filter(has_later_commits)
-            .map(|state| state.peer.clone()))
-        .collect();
+            .chain(source.and_then(|state| self.find_further_commits(state)))
+            .filter(|state| !self.is_lost(state.peer.node_id))
+            .map(|state| state.peer.clone())
+            .collect();
         if peers.is_empty() {
             return Ok(());
         }
         let message = format!(
-            "{} has applied commits that this disk lacks; start it and the nodes that it waits for, or \
-             give those commits up with `waybill promote --accept-data-loss`{}",
+            "{} has applied commits that the most advanced log lacks; start it and the nodes that it waits for, or \
+             choose one of the two histories with `waybill promote --accept-data-loss`{}",
             join_addresses(&peers),
             format_loss_advice(&peers)
         );
@@ -587,9 +585,41 @@ impl<'a> Support<'a> {
     }
 
     /// Returns the supporter with the most advanced log, if that is not the candidate's.
-    pub fn find_source(&self) -> Option<&'a MemberState> {
-        let states = self.supporters.iter().copied();
+    pub fn find_source(&self, mandate: Mandate) -> Option<&'a MemberState> {
+        let states = (self.supporters.iter().copied())
+            .filter(|state| self.find_displacing_supporter(mandate, state).is_none());
         (states.filter(|state| state.log > self.own.log)).max_by_key(|state| state.log)
+    }
+
+    /// Returns a supporter whose log a lossy promotion prefers to the more advanced one of `state`: it
+    /// has commits that the other lacks, and the other has none of its own. That happens once the clone
+    /// of an asynchronous primary has won a term beside its original.
+    pub fn find_displacing_supporter(
+        &self,
+        mandate: Mandate,
+        state: &MemberState,
+    ) -> Option<&'a MemberState> {
+        (self.find_further_commits(state)).filter(|_| matches!(mandate, Mandate::Lossy { .. }))
+    }
+
+    fn find_further_commits(&self, state: &MemberState) -> Option<&'a MemberState> {
+        let log = state.log.filter(|_| state.is_replayed)?;
+        let has_further_commits = |other: &&MemberState| {
+            other.last_commit > state.last_commit
+                && (other.log).is_some_and(|other_log| {
+                    other_log.term < log.term && is_same_generation(other_log.term, log.term)
+                })
+        };
+        (self.supporters.iter().copied())
+            .filter(has_further_commits)
+            .max_by_key(|other| other.log)
+    }
+
+    /// Returns the last primaries, unless one of them is the very process that has led. The disk of
+    /// each may be from before its last commits.
+    pub fn list_restarted_primaries(&self) -> impl Iterator<Item = &'a MemberState> {
+        let is_restarted = needs_last_primary(self.get_membership()) && !self.has_running_primary();
+        self.list_last_primaries().filter(move |_| is_restarted)
     }
 
     /// Returns whether clients may know the LSNs of commits that only a lost state of the last

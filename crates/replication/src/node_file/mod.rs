@@ -12,7 +12,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use waybill_engine::LOG_DIRECTORY_NAME;
 use waybill_vfs::{FileSystem, IoContext, OpenMode, SealedFormat, StorageError};
-use waybill_wal::DatabaseId;
+use waybill_wal::{DatabaseId, Lsn};
 
 use crate::protocol::MemberList;
 use crate::{NodeId, Peer};
@@ -88,6 +88,15 @@ pub(crate) struct NodeRecord {
     pub primary: Option<Peer>,
     /// The advertised address with which the node last led or followed.
     pub address: Option<String>,
+    #[serde(skip)]
+    pub extension: RecordExtension,
+}
+
+/// The fields that follow the record in the file. Earlier files of version 5 end before them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RecordExtension {
+    /// The LSN of the epoch frame of `led_term`, and the Unix time of that election in microseconds.
+    pub epoch_start: Option<(Lsn, u64)>,
 }
 
 impl NodeRecord {
@@ -110,6 +119,7 @@ impl NodeRecord {
             follows_primary: false,
             primary: None,
             address: None,
+            extension: RecordExtension::default(),
         }
     }
 
@@ -188,7 +198,7 @@ impl NodeRecord {
                 let bytes = SealedFormat { version, ..FORMAT }.read_file(file_system, &path)?;
                 bytes.map(|bytes| legacy::decode_record(version, &bytes))
             }
-            result => result?.map(|bytes| postcard::from_bytes(&bytes)),
+            result => result?.map(|bytes| Self::decode(&bytes)),
         };
         let Some(decoded) = decoded else {
             return Ok(None);
@@ -199,6 +209,14 @@ impl NodeRecord {
             .get_file_identity(&path)
             .context("access", &path)?;
         Ok(Some((record, identity != recorded_identity)))
+    }
+
+    fn decode(bytes: &[u8]) -> postcard::Result<(u128, Self)> {
+        let ((identity, mut record), rest): ((u128, Self), _) = postcard::take_from_bytes(bytes)?;
+        if !rest.is_empty() {
+            record.extension = postcard::from_bytes(rest)?;
+        }
+        Ok((identity, record))
     }
 
     /// Durably and atomically replaces the record in `directory`.
@@ -214,7 +232,8 @@ impl NodeRecord {
             .open(&temporary_path, OpenMode::Create)
             .and_then(|_| file_system.get_file_identity(&temporary_path))
             .context("create", &temporary_path)?;
-        let bytes = postcard::to_stdvec(&(identity, self)).expect("a record is serializable");
+        let bytes = postcard::to_stdvec(&(identity, self, &self.extension))
+            .expect("a record is serializable");
         FORMAT.write_file(file_system, &path, &bytes)
     }
 }

@@ -6,9 +6,12 @@ use std::time::Duration;
 use waybill_engine::{Database, DiskLevel, LoggedMembership, Voter};
 
 use super::{NodeState, Phase};
-use crate::log_view::{get_committed_frame, get_last_epoch_id, get_log_rank};
+use crate::log_view::{
+    find_lsn_before_empty_epochs, get_committed_frame, get_frame_rank, get_last_epoch_id,
+    get_log_rank,
+};
 use crate::node_file::NodeRecord;
-use crate::protocol::{MemberList, MemberState};
+use crate::protocol::{LogRank, MemberList, MemberState};
 use crate::{Peer, Role};
 
 impl NodeState {
@@ -23,6 +26,7 @@ impl NodeState {
         let database = shared.get_database().map(|database| &**database);
         let voting_database = database.filter(|_| can_vote);
         let log = voting_database.map(get_log_rank);
+        let applied_lsn = shared.get_applied_lsn();
         let has_database = record.get_database_id().is_some();
         MemberState {
             peer: Peer {
@@ -47,7 +51,15 @@ impl NodeState {
             is_empty: !has_database && !shared.has_unapplied_seed(),
             epoch_id: voting_database.and_then(get_last_epoch_id),
             committed: voting_database.and_then(get_committed_frame),
-            applied_lsn: shared.get_applied_lsn(),
+            applied_lsn,
+            last_commit: voting_database.map_or_else(LogRank::default, |database| {
+                get_frame_rank(database, database.load_view().get_lsn())
+            }),
+            is_replayed: voting_database
+                .is_some_and(|database| applied_lsn >= find_lsn_before_empty_epochs(database)),
+            // The time in microseconds advances faster than any log.
+            unreached_lsn: (record.extension.epoch_start)
+                .map(|(lsn, time_us)| lsn + self.get_unix_time_us().saturating_sub(time_us)),
             is_copy: record.is_copy,
             is_trusted: self.options.trust_copied_directory,
             is_serving: shared.is_serving(),

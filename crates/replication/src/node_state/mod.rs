@@ -227,6 +227,10 @@ impl NodeState {
         duration.mul_f64(self.random.lock().random_range(range))
     }
 
+    pub(crate) fn get_unix_time_us(&self) -> u64 {
+        self.clock.get_unix_time().as_micros() as u64
+    }
+
     pub(crate) fn get_record(&self) -> Arc<NodeRecord> {
         self.record.load_full()
     }

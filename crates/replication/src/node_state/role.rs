@@ -11,7 +11,7 @@ use waybill_vfs::StorageError;
 use super::NodeState;
 use crate::failover::QuorumTracker;
 use crate::log_view::{create_member_list, get_frame_rank, get_log_rank};
-use crate::protocol::{Ballot, MemberList, MemberState};
+use crate::protocol::{Ballot, CommitMode, MemberList, MemberState};
 use crate::wait::format_loss_advice;
 use crate::{NodeId, Peer, Role, WaitReason, WaitStatus};
 
@@ -33,7 +33,7 @@ impl NodeState {
                 if std::mem::take(&mut record.is_copy) {
                     record.lost_frames_term = Some(record.led_term);
                 }
-                if ballot.members.is_required {
+                if ballot.members.is_required() {
                     record.members = ballot.members.clone();
                 }
             }
@@ -45,7 +45,7 @@ impl NodeState {
             "cast a vote"
         );
         if is_granted {
-            if ballot.members.is_required && !is_own {
+            if ballot.members.is_required() && !is_own {
                 self.members.store(Arc::new(ballot.members.clone()));
             }
             self.update_shared(|shared| shared.grant_vote(now, ballot, is_own));
@@ -79,6 +79,7 @@ impl NodeState {
             (record.follows_primary, record.primary) = (true, None);
             record.address = Some(self.options.advertise_address.clone());
             record.members = members.clone();
+            record.extension.epoch_start = Some((logged.lsn, self.get_unix_time_us()));
         })?;
         self.members.store(Arc::new(members));
         Ok(self.update_shared(|shared| {
@@ -201,10 +202,10 @@ impl NodeState {
     /// Makes `members` the newest known ones. Only their addresses matter while they are not required.
     pub(crate) fn store_members(&self, members: MemberList) -> Result<(), StorageError> {
         let stored = &self.get_record().members;
-        if members.is_required || stored.is_required || members.peers != stored.peers {
+        if members.is_required() || stored.is_required() || members.peers != stored.peers {
             self.update_record(|record| {
                 // The list of a ballot has no LSN. An empty node may have stored another database's.
-                if members.is_required && members.rank.lsn > 0 {
+                if members.mode == CommitMode::Asynchronous && members.rank.lsn > 0 {
                     let stored_term = record.get_database_id().map_or(0, |_| record.primary_term);
                     record.primary_term = stored_term.max(members.rank.term);
                 }
@@ -223,7 +224,7 @@ impl NodeState {
             return;
         };
         let mut members = peer.members.clone();
-        if !(members.is_required && members.contains(own.peer.node_id) && members.rank > log) {
+        if !(members.is_required() && members.contains(own.peer.node_id) && members.rank > log) {
             return;
         }
         if own.members.rank > log {

@@ -41,7 +41,8 @@ pub struct Ballot {
     pub candidate: Peer,
     /// The candidate's process.
     pub process_id: ProcessId,
-    /// The candidate's durable log.
+    /// The most advanced log that may vote: the candidate's durable one, or one without further
+    /// commits that a forced promotion replaces.
     pub log: LogRank,
     /// The members in that log.
     pub members: MemberList,
@@ -65,11 +66,29 @@ pub struct MemberList {
     pub rank: LogRank,
     /// The members.
     pub peers: Vec<Peer>,
-    /// Whether replication is asynchronous, so that a restarted primary needs the vote of each.
-    pub is_required: bool,
+    /// How that membership commits.
+    pub mode: CommitMode,
+}
+
+/// Which nodes may be the only ones to hold a commit. The order of the variants is part of the
+/// format of the node file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CommitMode {
+    /// Each quorum holds each commit.
+    #[default]
+    Synchronous,
+    /// Commits wait for followers, but k is changing from or to 0, or the primary is the only voter.
+    Transitional,
+    /// The primary commits alone, even before a follower holds its epoch frame.
+    Asynchronous,
 }
 
 impl MemberList {
+    /// Returns whether a restarted primary needs the vote of each member.
+    pub fn is_required(&self) -> bool {
+        self.mode != CommitMode::Synchronous
+    }
+
     /// Returns whether `node_id` is a member.
     pub fn contains(&self, node_id: NodeId) -> bool {
         self.peers.iter().any(|peer| peer.node_id == node_id)
@@ -128,6 +147,13 @@ pub struct MemberState {
     pub committed: Option<CommittedFrame>,
     /// The last frame that it has replayed.
     pub applied_lsn: Lsn,
+    /// The last transaction that it has replayed.
+    pub last_commit: LogRank,
+    /// Whether `log` holds nothing after `applied_lsn` but epoch frames.
+    pub is_replayed: bool,
+    /// An LSN that its directory cannot have reached since it won `led_term`, even in a later state
+    /// of its disk. `None` if it has not stored the time of that election.
+    pub unreached_lsn: Option<Lsn>,
     /// Whether its directory is a file-level copy, which votes only in a forced promotion.
     pub is_copy: bool,
     /// Whether the operator has declared its directory current.

@@ -4,15 +4,17 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use waybill_cluster_driver::Invariant;
-use waybill_replication::{Role, State, WaitReason};
+use waybill_replication::protocol::LogRank;
+use waybill_replication::{AdminCommand, Role, State, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY};
-use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster};
+use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster, has_same_data};
 use crate::machine::run_stages;
 use crate::support::{format_put, submit_command};
 
 const SETTLING_TIME: Duration = Duration::from_secs(3);
 const FOLLOWERS: [usize; 2] = [1, 2];
+const SECOND_EPOCH: LogRank = LogRank { term: 2, lsn: 1 };
 
 /// Returns a cluster, and the index of a stopped clone of its primary.
 fn create_cluster_with_clone() -> (Cluster, usize) {
@@ -125,6 +127,117 @@ fn original_with_further_commits_halts_together_with_its_clone() {
     for index in [PRIMARY, clone] {
         assert_eq!(cluster.get_status(index).state, State::Halted);
     }
+}
+
+/// Logs a commit on the asynchronous primary at `index`, which acknowledges it alone.
+fn commit_row(cluster: &Cluster, index: usize, key: &str) {
+    let database = cluster.get_node(index).get_writable().unwrap();
+    let previous_lsn = database.load_view().get_lsn();
+    let command = format!("COMMIT - {}", format_put(key, 10));
+    drop(submit_command(&database, &command));
+    run_stages(&database);
+    assert!(database.load_view().get_lsn() > previous_lsn);
+}
+
+/// Waits until all nodes have the data of the primary, and returns the LSN of its last commit.
+fn wait_for_last_commit(cluster: &mut Cluster) -> u64 {
+    let primary = cluster.wait_for_primary();
+    let indexes = 0..cluster.machines.len();
+    cluster.wait_until(|cluster| {
+        indexes
+            .clone()
+            .all(|it| has_same_data(cluster, it, primary))
+    });
+    cluster.get_database(primary).load_view().get_lsn()
+}
+
+#[test]
+fn forced_promotion_keeps_the_commits_of_the_original_if_its_clone_has_none() {
+    let (mut cluster, clone) = replace_original_with_clone(true);
+    let commit_lsn = cluster.get_database(PRIMARY).load_view().get_lsn();
+    for index in [clone, FOLLOWERS[0]] {
+        let error = cluster.run_admin_command(index, FORCE_PROMOTE).unwrap_err();
+        assert!(error.to_string().contains("0 has commits"), "{error}");
+    }
+    cluster.run_admin_command(PRIMARY, FORCE_PROMOTE).unwrap();
+    assert_eq!(wait_for_last_commit(&mut cluster), commit_lsn);
+}
+
+#[test]
+fn forced_promotion_saves_the_commits_of_the_original_if_its_clone_has_others() {
+    let (mut cluster, clone) = create_cluster_with_clone();
+    cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
+    cluster.set_reachable(PRIMARY, false);
+    cluster.start_node(clone).unwrap();
+    cluster.wait_for_state(clone, State::Serving);
+    commit_row(&cluster, PRIMARY, "original");
+    commit_row(&cluster, clone, "clone");
+    let [lost_lsn, kept_lsn] =
+        [PRIMARY, clone].map(|index| cluster.get_database(index).load_view().get_lsn());
+    cluster.run_for(SETTLING_TIME);
+    cluster.set_reachable(PRIMARY, true);
+    cluster.wait_for_state(clone, State::Halted);
+
+    cluster.run_admin_command(clone, FORCE_PROMOTE).unwrap();
+    assert_eq!(wait_for_last_commit(&mut cluster), kept_lsn);
+    let directory = cluster.get_status(PRIMARY).diverged_directory.unwrap();
+    let name = directory.file_name().unwrap().to_str().unwrap();
+    assert!(name.starts_with(&format!("{lost_lsn}-")), "{name}");
+    let database = cluster.get_database(PRIMARY);
+    assert!(database.check_lsn_is_in_history(lost_lsn).is_err());
+}
+
+#[test]
+fn original_that_has_raised_k_alone_waits_for_the_later_term_of_its_clone() {
+    let (mut cluster, clone) = create_cluster_with_clone();
+    (FOLLOWERS.into_iter()).for_each(|index| cluster.machines[index].is_frozen = true);
+    let command = AdminCommand::SetSyncFollowerCount(1);
+    drop(cluster.get_node(PRIMARY).submit_command(command));
+    cluster.run_for(Duration::from_millis(20));
+    assert!(cluster.get_membership(PRIMARY).current.is_synchronous());
+    cluster.crash_node(PRIMARY);
+
+    // The followers store the term of the clone, but none of its frames.
+    for index in FOLLOWERS {
+        cluster.machines[index].is_frozen = false;
+        cluster.machines[index].is_log_stalled = true;
+    }
+    cluster.start_node(clone).unwrap();
+    cluster.wait_for_state(clone, State::Serving);
+    commit_row(&cluster, clone, "acknowledged");
+    let commit_lsn = cluster.get_database(clone).load_view().get_lsn();
+    cluster.crash_node(clone);
+    for index in FOLLOWERS {
+        cluster.restart_node(index, None);
+        cluster.machines[index].is_log_stalled = false;
+    }
+    cluster.start_node(PRIMARY).unwrap();
+    cluster.run_for(SETTLING_TIME);
+    cluster.assert_wait(PRIMARY, WaitReason::LastPrimary, &["3"]);
+
+    cluster.start_node(clone).unwrap();
+    assert_eq!(wait_for_last_commit(&mut cluster), commit_lsn);
+}
+
+#[test]
+fn primary_that_is_elected_and_lost_while_k_rises_is_replaced_without_an_operator() {
+    let mut cluster = create_cluster(4, 0);
+    let command = AdminCommand::SetSyncFollowerCount(1);
+    drop(cluster.get_node(PRIMARY).submit_command(command));
+    cluster.wait_until(|cluster| (1..5).all(|index| cluster.count_voter_sets(index) == 2));
+    cluster.crash_node(PRIMARY);
+    // Its successor sends the members, but cannot sync its epoch frame.
+    let is_elected = |cluster: &Cluster, index| cluster.get_status(index).role == Role::Primary;
+    cluster.wait_until(|cluster| (1..5).any(|index| cluster.get_status(index).term == 2));
+    (1..5).for_each(|index| cluster.machines[index].is_log_stalled = true);
+    cluster.wait_until(|cluster| {
+        (1..5).all(|index| cluster.describe_member(index).members.rank >= SECOND_EPOCH)
+    });
+    let successor = (1..5).find(|&index| is_elected(&cluster, index)).unwrap();
+    cluster.crash_node(successor);
+    (1..5).for_each(|index| cluster.machines[index].is_log_stalled = false);
+    let primary = cluster.wait_for_primary();
+    assert_eq!(cluster.get_database(primary).get_epochs()[1].term, 3);
 }
 
 /// Starts a clone with the address of the primary during a pause of the latter. Returns its index.
@@ -245,15 +358,8 @@ fn twin_of_a_promoted_follower_does_not_resume_beside_it() {
 
 /// Restarts a promoted clone after a commit that no follower receives. It must lead again.
 fn assert_promoted_clone_survives_restart((mut cluster, clone): (Cluster, usize)) {
-    let database = cluster.get_node(clone).get_writable().unwrap();
-    let previous_lsn = database.get_applied_lsn();
-    drop(submit_command(
-        &database,
-        &format!("COMMIT - {}", format_put("acknowledged", 10)),
-    ));
-    run_stages(&database);
-    assert_eq!(database.get_applied_lsn(), previous_lsn + 1);
-    drop(database);
+    let previous_lsn = cluster.get_database(clone).get_applied_lsn();
+    commit_row(&cluster, clone, "acknowledged");
     cluster.crash_node(clone);
     cluster.set_reachable(FOLLOWERS[0], true);
     cluster.run_for(2 * SETTLING_TIME);

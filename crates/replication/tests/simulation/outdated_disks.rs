@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use waybill_cluster_driver::Invariant;
+use waybill_engine::TERM_LSN_GAP;
 use waybill_faultfs::FaultFileSystem;
 use waybill_replication::{AdminCommand, State, Unavailable, WaitReason};
 
@@ -531,18 +532,74 @@ fn rollback_that_loses_only_unshipped_commits_looks_like_a_restart() {
     let lsn = cluster.get_database(PRIMARY).get_applied_lsn();
     cluster.restart_node(PRIMARY, Some(backup));
     cluster.wait_for_state(PRIMARY, State::Serving);
-    assert_eq!(cluster.get_database(PRIMARY).get_epochs()[1].first_lsn, lsn);
+    let database = cluster.get_database(PRIMARY);
+    assert_eq!(database.get_epochs()[1].previous_lsn, lsn - 1);
+    assert!(database.check_lsn_is_in_history(lsn).is_err());
     cluster.wait_for_convergence(FOLLOWER);
 }
 
+/// No other node remembers the terms and commits of the lost histories.
+const SINGLE_NODE_ROLLBACK_VIOLATIONS: [Invariant; 3] = [
+    Invariant::SinglePrimary,
+    Invariant::NoUnshippedLoss,
+    Invariant::FreshRead,
+];
+
+/// Restarts the only node on `disk` or its own, and returns the LSN of a new commit.
+fn commit_after_restart(cluster: &mut Cluster, disk: Option<FaultFileSystem>) -> u64 {
+    cluster.restart_node(PRIMARY, disk);
+    cluster.wait_for_state(PRIMARY, State::Serving);
+    cluster.commit_rows("row", 1, 10);
+    cluster.get_database(PRIMARY).get_applied_lsn()
+}
+
 #[test]
-fn restart_of_an_asynchronous_primary_leaves_no_gap_in_the_lsns() {
+fn repeated_rollbacks_of_a_single_node_across_restarts_reuse_no_lsn() {
+    let mut cluster = Cluster::new();
+    cluster.permit_violations(&SINGLE_NODE_ROLLBACK_VIOLATIONS);
+    let (backup, mut lost_lsns) = (cluster.machines[PRIMARY].disk.clone_disk(), Vec::new());
+    for restart_count in [3, 1, 0, 2] {
+        let lsn = commit_after_restart(&mut cluster, Some(backup.clone_disk()));
+        let database = cluster.get_database(PRIMARY);
+        for &lost_lsn in &lost_lsns {
+            let result = database.check_lsn_is_in_history(lost_lsn);
+            assert!(result.is_err(), "LSN {lost_lsn} is not below {lsn}");
+        }
+        drop(database);
+        lost_lsns.push(lsn);
+        lost_lsns.extend((0..restart_count).map(|_| commit_after_restart(&mut cluster, None)));
+    }
+}
+
+#[test]
+fn restart_skips_a_range_of_lsns_if_the_clock_is_behind_or_far_ahead() {
+    for skew_s in [-3600, 1 << 33] {
+        let mut cluster = Cluster::new();
+        let lsn = cluster.get_database(PRIMARY).get_applied_lsn();
+        cluster.machines[PRIMARY].clock.set_unix_time_step(skew_s);
+        assert_eq!(
+            commit_after_restart(&mut cluster, None),
+            lsn + TERM_LSN_GAP + 2
+        );
+    }
+}
+
+#[test]
+fn rollback_across_a_restart_reuses_lsns_if_the_clock_shows_no_progress() {
+    let mut cluster = Cluster::new();
+    cluster.permit_violations(&SINGLE_NODE_ROLLBACK_VIOLATIONS);
+    let backup = cluster.machines[PRIMARY].disk.clone_disk();
+    cluster.machines[PRIMARY].clock.set_unix_time_step(-3600);
+    let lost_lsn = commit_after_restart(&mut cluster, None);
+    assert_eq!(commit_after_restart(&mut cluster, Some(backup)), lost_lsn);
+}
+
+#[test]
+fn switchover_of_a_running_asynchronous_primary_skips_no_lsn() {
     let mut cluster = create_cluster(1, 0);
     let lsn = cluster.get_database(PRIMARY).get_applied_lsn();
-    cluster.restart_node(PRIMARY, None);
-    cluster.wait_for_state(PRIMARY, State::Serving);
-    let epochs = cluster.get_database(PRIMARY).get_epochs();
-    assert_eq!(epochs.last().unwrap().first_lsn, lsn + 1);
+    let change = cluster.run_admin_command(FOLLOWER, PROMOTE).unwrap();
+    assert_eq!(change.lsn, lsn + 1);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use waybill_cluster_driver::Invariant;
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::{AdminCommand, Role, State, WaitReason};
+use waybill_replication::{AdminCommand, AdminError, Role, State, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY, TICK};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, PROMOTE_WITHOUT_MAJORITY, has_same_data};
@@ -282,6 +282,19 @@ impl Run {
         })
     }
 
+    /// Runs `command`, and follows the advice of a refusal: another node, or `--without-majority`.
+    fn force_promotion(&mut self, index: usize, command: AdminCommand) {
+        let result = self.cluster.run_admin_command(index, command.clone());
+        let Err(AdminError::Refused(reason)) = result else {
+            return;
+        };
+        if let Some((address, _)) = reason.split_once(" has commits that this node lacks") {
+            self.force_promotion(address.parse().unwrap(), command);
+        } else if reason.ends_with("--without-majority once they are stopped permanently") {
+            self.force_promotion(index, PROMOTE_WITHOUT_MAJORITY);
+        }
+    }
+
     /// Takes the documented step for the first node that reports a wait which does not end by itself.
     fn follow_runbook(&mut self) {
         let indexes = 0..self.cluster.machines.len();
@@ -305,13 +318,13 @@ impl Run {
                 }
                 // Only the node that has heard of the further commits can give them up.
                 WaitReason::ForkedHistory if status.state != State::Halted => {
-                    return self.submit_command(index, FORCE_PROMOTE);
+                    return self.force_promotion(index, FORCE_PROMOTE);
                 }
                 WaitReason::Voters
                 | WaitReason::LastPrimary
                 | WaitReason::ForcedPromotion
                 | WaitReason::ForkedHistory => {
-                    return self.submit_command(newest_index, PROMOTE_WITHOUT_MAJORITY);
+                    return self.force_promotion(newest_index, FORCE_PROMOTE);
                 }
                 _ => continue,
             };
@@ -366,11 +379,4 @@ fn clone_of_one_disk_violates_no_invariant() {
 #[test]
 fn overrides_at_any_time_violate_no_invariant() {
     check_seeds(DiskFaults::Overrides);
-}
-
-/// A known issue: a forced promotion prefers a clone's later term to the commits of its original.
-#[test]
-#[should_panic(expected = "ForcedLoss")]
-fn forced_promotion_after_a_clone_keeps_the_commits_of_the_original() {
-    check_seed(10306, DiskFaults::Clone);
 }

@@ -6,13 +6,14 @@ use std::process::Command;
 
 use waybill_engine::Outcome;
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::{State, WaitReason};
+use waybill_replication::{AdminError, State, WaitReason};
 use waybill_vfs::{FileSystem, replace_file};
 use waybill_wal::Lsn;
 
 use crate::cluster::{Cluster, PRIMARY};
+use crate::failover::PROMOTE_WITHOUT_MAJORITY;
 use crate::machine::run_stages;
-use crate::support::{DATA_DIRECTORY, get_digest, submit_command};
+use crate::support::{DATA_DIRECTORY, format_put, get_digest, submit_command};
 
 const ARCHIVE_PATH: &str = concat!(
     env!("CARGO_MANIFEST_DIR"),
@@ -142,4 +143,25 @@ fn first_start_waits_for_the_voters_but_not_for_a_follower_that_was_removed() {
     cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1"]);
     cluster.start_node(1).unwrap();
     cluster.wait_for_state(PRIMARY, State::Serving);
+}
+
+/// A successor of 0.2.0 may have committed this frame, or another one with its LSN.
+#[test]
+fn forced_promotion_keeps_an_uncommitted_legacy_frame_and_accepts_its_lsn() {
+    let mut cluster = crate::failover::create_cluster(2, 1);
+    (1..3).for_each(|index| cluster.crash_node(index));
+    let mut membership = cluster.get_membership(PRIMARY);
+    membership.is_legacy = true;
+    cluster.get_database(PRIMARY).append_membership(&membership);
+    cluster.log_command(&format!("COMMIT - {}", format_put("uncommitted", 10)));
+    let lsn = cluster.get_database(PRIMARY).get_appended_position().lsn;
+    cluster.restart_node(PRIMARY, None);
+    assert!(cluster.get_database(PRIMARY).get_quorum_lsn() < lsn);
+
+    let result = cluster.run_admin_command(PRIMARY, PROMOTE_WITHOUT_MAJORITY);
+    assert!(matches!(result, Err(AdminError::Unknown(_))), "{result:?}");
+    cluster.set_sync_follower_count(0);
+    let database = cluster.get_node(PRIMARY).get_readable().unwrap();
+    assert_eq!(database.load_view().get_lsn(), lsn);
+    database.check_lsn_is_in_history(lsn).unwrap();
 }

@@ -360,7 +360,7 @@ impl Machine {
                 self.may_hold_fork = false;
             }
             let result = node.get_database().map_or(Ok(()), |database| {
-                observer.check_database(world, &database, node.get_role(), &mut self.progress)
+                observer.check_database(world, &database, &mut self.progress)
             });
             match result {
                 Ok(()) => {

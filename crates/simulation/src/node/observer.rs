@@ -87,7 +87,6 @@ impl Observer {
         &mut self,
         world: &mut World,
         database: &Arc<Database>,
-        role: Role,
         progress: &mut Progress,
     ) -> Result<(), ReadFailure> {
         let durable = database.get_log().get_durable_position();
@@ -108,7 +107,7 @@ impl Observer {
                 // Recovery replays only as far as the stored quorum LSN.
                 progress.applied_lsn = 0;
             }
-        } else if role == Role::Primary {
+        } else if self.is_only_author() {
             self.extend_history(world, database)?;
         }
         if !self.checked_database.ptr_eq(&Arc::downgrade(database)) {
@@ -122,7 +121,7 @@ impl Observer {
             });
             progress.applied_lsn = progress.applied_lsn.min(end_lsn);
         }
-        self.check_positions(world, database, role, progress)?;
+        self.check_positions(world, database, progress)?;
         if let Some(error) = database
             .get_corruption()
             .filter(|_| !world.has_stored_damage)
@@ -144,6 +143,12 @@ impl Observer {
             }
         }
         Ok(())
+    }
+
+    /// Without failover, node 0 logs each frame. It may sync some after it has stepped down to force
+    /// a new term.
+    fn is_only_author(&self) -> bool {
+        self.index == 0
     }
 
     /// Checks that the frames which `database` takes as committed agree with the model.
@@ -234,7 +239,6 @@ impl Observer {
         &self,
         world: &mut World,
         database: &Database,
-        role: Role,
         progress: &mut Progress,
     ) -> Result {
         let (index, model) = (self.index, &world.model);
@@ -246,7 +250,7 @@ impl Observer {
         ensure!(
             world.settings.has_failover
                 || (model.contains_position(durable)
-                    && (role == Role::Primary || model.contains_position(appended))),
+                    && (self.is_only_author() || model.contains_position(appended))),
             FollowerPrefix,
             "node {index} holds {appended}; the primary's durable log ends at {}",
             model.get_last_entry().position

@@ -9,7 +9,8 @@ use waybill_testkit::Process;
 
 use crate::harness::{
     ASYNCHRONOUS, Connection, Load, Node, Output, TestCluster, assert_contains, build_command,
-    dump_frames, is_running, report_skip, run_command, run_in_directory, send_signal, wait_until,
+    dump_frames, is_running, report_skip, run_command, run_in_directory, send_signal,
+    start_with_clock_behind, wait_until,
 };
 
 #[test]
@@ -172,12 +173,12 @@ fn verify_reports_one_differing_value_at_equal_lsn() {
     original.kill();
     let mut copy = Node::new(original.disk.take_snapshot(), "");
     // The copy would follow an original that runs at its start.
-    for (value, node) in [&mut copy, &mut original].into_iter().enumerate() {
-        node.start();
+    let _clocks = [&mut copy, &mut original].map(start_with_clock_behind);
+    for (value, node) in [&copy, &original].into_iter().enumerate() {
         assert_eq!(
             node.connect()
                 .execute(&format!("COMMIT - PUT t a 1 n {value}")),
-            "4"
+            "16777220"
         );
     }
     let arguments = format!("verify --address {},{}", original.address, copy.address);
@@ -199,8 +200,8 @@ fn verify_names_the_first_and_the_last_key_that_differ() {
     let mut copy = Node::new(original.disk.take_snapshot(), "");
     let commits = ["DELETE t 07/00123", "PUT t 31/00999 1 n 1"];
     // The copy would follow an original that runs at its start.
-    for (operation, node) in commits.into_iter().zip([&mut copy, &mut original]) {
-        node.start();
+    let _clocks = [&mut copy, &mut original].map(start_with_clock_behind);
+    for (operation, node) in commits.into_iter().zip([&copy, &original]) {
         node.connect()
             .execute_for_number(&format!("COMMIT - {operation}"));
     }

@@ -9,7 +9,7 @@ use waybill_wal::{BatchBuilder, FrameKind, LogScanner};
 use crate::failover::{NO_ELECTION, start_cluster};
 use crate::harness::{
     Disk, Node, Output, assert_contains, build_command, flip_bit, generate_listen_address,
-    overwrite_bytes, run_command, run_in_directory, wait_until,
+    overwrite_bytes, run_command, run_in_directory, start_with_clock_behind, wait_until,
 };
 
 pub fn run_repair(node: &Node, source: &Node, arguments: &str) -> Output {
@@ -150,8 +150,8 @@ fn frames_of_forked_or_foreign_history_are_refused() {
     primary.kill();
     let mut fork = Node::new(primary.disk.take_snapshot(), "");
     // The fork would follow an original that runs at its start.
-    for node in [&mut fork, &mut primary] {
-        node.start();
+    let _clocks = [&mut fork, &mut primary].map(start_with_clock_behind);
+    for node in [&fork, &primary] {
         node.connect().put_rows("a/", 1);
     }
     primary.kill();
@@ -645,7 +645,7 @@ fn check_finished_legacy_repair(is_truncated: bool) {
 
     restart_with_legacy_log(&mut repaired);
     assert_forced_promotion_keeps_row(&repaired);
-    // The jump gives no other frame their LSNs, so the whole log stays.
+    // This release has logged the frames, so no other term has their LSNs. The whole log stays.
     assert_contains(
         &repaired.connect().execute("READ GET t unacknowledged"),
         "[n 30]",

@@ -1,6 +1,6 @@
 //! The epoch frame of a candidate that has won: its LSN and its membership.
 
-use waybill_engine::{EpochStart, Membership, Voter, get_election_lsn};
+use waybill_engine::{EpochStart, Membership, Voter, get_election_lsn, get_restart_lsn};
 use waybill_wal::Lsn;
 
 use super::{AttemptError, Plan, Stage, Victory};
@@ -31,13 +31,19 @@ pub(in crate::failover) fn choose_epoch_lsn(
     repeats_promotion: bool,
 ) -> Result<Lsn, WaitStatus> {
     let last = support.get_own_state().log.unwrap_or_default();
+    // A wrong clock must not use up the LSNs.
+    let unreached_lsn = (support.list_restarted_primaries())
+        .filter_map(|state| state.unreached_lsn)
+        .filter(|lsn| (last.lsn + 2..MAX_LSN / 2).contains(lsn))
+        .max();
     if !needs_jump(support, mandate) {
-        return Ok(
-            match support.get_membership().is_synchronous() && !support.is_first_epoch() {
-                true => get_election_lsn(last.lsn, last.term, term),
-                false => last.lsn + 1,
-            },
-        );
+        let election_lsn = get_election_lsn(last.lsn, last.term, term);
+        return Ok(match support.get_membership().is_synchronous() {
+            _ if support.is_first_epoch() => last.lsn + 1,
+            true => election_lsn,
+            false if support.list_restarted_primaries().next().is_none() => last.lsn + 1,
+            false => unreached_lsn.map_or(election_lsn, |lsn| get_restart_lsn(last.lsn, lsn)),
+        });
     }
     // A history that the supporters do not know may have jumped from about the same LSN.
     let jump_count = match mandate {
@@ -51,14 +57,14 @@ pub(in crate::failover) fn choose_epoch_lsn(
         }
         | Mandate::Declared => 2,
     };
-    let logs = support
-        .get_supporters()
-        .iter()
-        .filter_map(|state| state.log);
-    let last_lsn = logs.map(|log| log.lsn).fold(last.lsn, Lsn::max);
+    // The epoch frame of an asynchronous primary can be far beyond each log that it has not reached.
+    let ranks = (support.get_supporters().iter())
+        .filter_map(|state| Some([state.log?, state.members.rank]))
+        .flatten();
+    let last_lsn = (ranks.map(|rank| rank.lsn).chain(unreached_lsn)).fold(last.lsn, Lsn::max);
     // The remainder by `JUMP_LENGTH` is the time in microseconds, which advances faster than any log.
     let min_lsn = last_lsn + jump_count * JUMP_LENGTH;
-    let time_us = context.node.clock.get_unix_time().as_micros() as u64;
+    let time_us = context.node.get_unix_time_us();
     let lsn = min_lsn + time_us.wrapping_sub(min_lsn) % JUMP_LENGTH;
     if lsn + JUMP_LENGTH > MAX_LSN {
         let message =

@@ -151,7 +151,7 @@ fn decide_attempt(
             .filter(|state| membership.has_vote(state.peer.node_id));
         support = Support::new(context, own, voters).ok_or_else(no_members)?;
     }
-    let mandate = match (result, primary, support.find_source()) {
+    let mandate = match (result, primary, support.find_source(Mandate::Ordinary)) {
         (Ok(mandate), ..) => mandate,
         (Err(_), _, Some(source))
             if source.members.rank > own.log.unwrap_or_default() || primary.is_none() =>
@@ -165,6 +165,15 @@ fn decide_attempt(
         let primary = primary.ok_or(AttemptError::Transient(reason.into()))?;
         return Ok(Decision::Enroll(primary.peer.clone()));
     }
+    if let Some(other) = support.find_displacing_supporter(mandate, own) {
+        return Err(AttemptError::Final(format!(
+            "{} has commits that this node lacks, and this node has no commit that it lacks; \
+             promote that node instead, or stop it to give those commits up",
+            other.peer.address
+        )));
+    }
+    let primary =
+        primary.filter(|state| support.find_displacing_supporter(mandate, state).is_none());
     let count = membership.current.sync_follower_count;
     if primary.is_some() && support.count_voters() <= count && mandate == Mandate::Ordinary {
         return Err(AttemptError::Final(format!(
@@ -176,7 +185,7 @@ fn decide_attempt(
         Mandate::Ordinary => highest_term + 1,
         // The clock tells apart two promotions that do not know of each other.
         Mandate::Declared | Mandate::Lossy { .. } => {
-            let time_us = context.node.clock.get_unix_time().as_micros() as u64;
+            let time_us = context.node.get_unix_time_us();
             (highest_term + GENERATION_DISTANCE).max(time_us.min(MAX_CLOCK_TERM))
         }
     };
@@ -195,7 +204,7 @@ fn decide_attempt(
     };
     Ok(Decision::Stand(
         plan,
-        primary.or(support.find_source()).cloned(),
+        primary.or(support.find_source(mandate)).cloned(),
     ))
 }
 

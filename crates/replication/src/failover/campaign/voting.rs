@@ -5,12 +5,14 @@
 
 use std::time::Duration;
 
+use waybill_engine::LoggedMembership;
+
 use super::epoch::start_epoch;
 use super::{AttemptError, Campaign, Plan, Stage, report_competing_candidate};
 use crate::failover::Context;
-use crate::failover::quorum::names_followers;
 use crate::failover::support::{Mandate, Support};
-use crate::protocol::{Action, Ballot, LogRank, MemberList, MemberState};
+use crate::log_view::create_member_list;
+use crate::protocol::{Action, Ballot, MemberState};
 
 pub(super) struct Voting {
     plan: Plan,
@@ -45,8 +47,10 @@ impl Plan {
         let has_voted = |state: &MemberState| {
             includes_process(voters.iter().copied(), state) || !self.counts_vote_of(state)
         };
-        Support::new(context, own, voters.iter().copied().filter(is_planned))
-            .filter(|_| self.supporters.iter().all(has_voted))
+        // A ballot that admits a displaced log also admits one that has grown since the plan.
+        Support::new(context, own, voters.iter().copied().filter(is_planned)).filter(|support| {
+            self.supporters.iter().all(has_voted) && support.find_source(self.mandate).is_none()
+        })
     }
 
     /// Returns whether this plan, which is that of a forced promotion, needs the vote of `state`. A
@@ -72,6 +76,9 @@ impl Campaign {
         let support = Support::new(context, own, &plan.supporters).filter(|support| {
             support.choose_mandate(now, plan.overrides) == Ok(plan.mandate)
                 && (plan.mandate != Mandate::Ordinary || support.may_stand())
+                && support
+                    .find_displacing_supporter(plan.mandate, own)
+                    .is_none()
         });
         let reason = "the fetched frames name other members";
         let support = support.ok_or(AttemptError::Transient(reason.into()))?;
@@ -110,19 +117,17 @@ fn create_ballot(support: &Support<'_>, plan: &Plan, own: &MemberState) -> Ballo
     let forced = (plan.supporters.iter())
         .filter(|state| plan.mandate != Mandate::Ordinary && plan.counts_vote_of(state));
     let membership = super::epoch::create_membership(support, plan);
+    let displaced = (plan.supporters.iter()).filter(|state| {
+        support
+            .find_displacing_supporter(plan.mandate, state)
+            .is_some()
+    });
     Ballot {
         term: plan.term,
         candidate: own.peer.clone(),
         process_id: own.process_id,
-        log: own.log.unwrap_or_default(),
-        members: MemberList {
-            rank: LogRank {
-                term: plan.term,
-                lsn: 0,
-            },
-            peers: membership.list_members().cloned().collect(),
-            is_required: names_followers(&membership),
-        },
+        log: (displaced.chain([own]).filter_map(|state| state.log).max()).unwrap_or_default(),
+        members: create_member_list(plan.term, &LoggedMembership { lsn: 0, membership }),
         forced_process_ids: forced.map(|state| state.process_id).collect(),
     }
 }

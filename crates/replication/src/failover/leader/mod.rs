@@ -19,7 +19,7 @@ use super::survey::{StartedCall, Survey};
 use super::tracker::FollowerProgress;
 use super::{AdminReply, Context, LoggedChange, QuorumTracker};
 use crate::node_state::Phase;
-use crate::protocol::{Action, MemberState};
+use crate::protocol::{Action, CommitMode, MemberState};
 use crate::{NodeId, NodeState, Peer, Role};
 use commands::{PendingReply, QueuedCommand};
 
@@ -203,7 +203,10 @@ impl Leader {
         };
         let answers = survey.get_answers().iter().filter(is_uninformed);
         let uninformed = Vec::from_iter(answers.map(|state| state.peer.clone()));
-        if members.is_required && !self.tracker.may_append() && !uninformed.is_empty() {
+        if members.mode == CommitMode::Asynchronous
+            && !self.tracker.may_append()
+            && !uninformed.is_empty()
+        {
             let action = Action::StoreMembers((*members).clone());
             return survey.ask_nodes(now, action, self.node.list_addresses(&uninformed));
         }

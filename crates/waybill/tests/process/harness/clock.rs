@@ -42,3 +42,13 @@ pub fn preload_clock_library(primary: &mut Node, directory: &TempDir) -> PathBuf
     ];
     offset_path
 }
+
+/// Starts `primary` with a clock that is behind its last election. All copies of its disk then
+/// continue at the same LSN. Returns the directory of the clock library.
+pub fn start_with_clock_behind(primary: &mut Node) -> TempDir {
+    let directory = TempDir::new().unwrap();
+    let offset_path = preload_clock_library(primary, &directory);
+    fs::write(offset_path, (-3600i64).to_ne_bytes()).unwrap();
+    primary.start();
+    directory
+}
