@@ -15,6 +15,8 @@ pub struct NodeOptions {
     pub advertise_address: String,
     /// The `HOST:PORT` of the upstream. `None` runs the primary. A promotion overrides either.
     pub follow: Option<String>,
+    /// Makes the node follow each primary, also if `follow` has led to a follower.
+    pub follows_primary: bool,
     /// The number of followers that must sync a commit, which a node that starts as the primary
     /// logs. `None` keeps the logged number, which rises from 0 to 1 with the third voter unless an
     /// operator has set it.

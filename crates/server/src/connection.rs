@@ -21,7 +21,7 @@ const MAX_DEFERRED_BYTES: usize = 256 << 10;
 /// A connection yields to the others on its thread after this many request and reply bytes.
 const TURN_BYTES: usize = 64 << 10;
 /// The longest request of a connection that has not authenticated, or that is in the reserve.
-const MAX_RESTRICTED_REQUEST_BYTES: usize = 4 * MAX_PASSWORD_BYTES;
+pub const MAX_RESTRICTED_REQUEST_BYTES: usize = 4 * MAX_PASSWORD_BYTES;
 
 /// Serves a client or a peer until it disconnects.
 pub async fn serve_connection(

@@ -4,6 +4,7 @@
 //! answers its reads from memory. It never waits for the disk: a missing block is read
 //! asynchronously, and long operations move to a blocking thread.
 
+mod bootstrap;
 mod budget;
 mod certificate;
 mod clients;
@@ -142,18 +143,21 @@ impl ServerError {
     }
 }
 
+/// What the program that runs a node provides.
+#[derive(Clone, Copy)]
+pub struct ServerHooks {
+    /// Makes the global allocator return its free memory to the kernel. It is called periodically,
+    /// and near the memory limit.
+    pub release_free_heap: fn(),
+    /// Runs before the node listens, and while SIGTERM still ends the process at once.
+    pub prepare_directory: fn(&ServeOptions, &DatabaseOptions, &Connector),
+    /// Can keep `--bootstrap` from creating a database. The error is the reason.
+    pub check_creation: fn(&ServeOptions) -> anyhow::Result<()>,
+}
+
 /// Runs a node until SIGINT or SIGTERM, or until it fails. SIGHUP reloads its passwords and
 /// certificates.
-///
-/// Periodically, and near the memory limit, it calls `release_free_heap`, which should make the
-/// global allocator return its free memory to the kernel.
-///
-/// `prepare_directory` runs before the node listens, and while SIGTERM still ends the process at once.
-pub fn run_server(
-    mut options: ServeOptions,
-    release_free_heap: fn(),
-    prepare_directory: fn(&ServeOptions, &DatabaseOptions, &Connector),
-) -> Result<(), ServerError> {
+pub fn run_server(mut options: ServeOptions, hooks: ServerHooks) -> Result<(), ServerError> {
     let limits = ResourceLimits::detect(&options)?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
@@ -161,20 +165,23 @@ pub fn run_server(
     let _runtime_guard = runtime.enter();
     let reloader = CredentialReloader::start(&options.security)?;
     let (security, connector) = Security::load(&options.security, None)?;
-    prepare_directory(&options, &options.get_database_options(&limits), &connector);
+    let early_exit = bootstrap::exit_at_stop_signals()?;
+    if !options.peers.is_empty() {
+        let role =
+            bootstrap::choose_role(&mut options, &security, &connector, hooks.check_creation);
+        runtime.block_on(role)?;
+    }
+    (hooks.prepare_directory)(&options, &options.get_database_options(&limits), &connector);
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
+    drop(early_exit);
     let listener = runtime.block_on(Listener::bind(&options.listen, &security))?;
     let address = listener.address;
     let http_listener = (options.http.http_listen.as_ref())
         .map(|name| runtime.block_on(Listener::bind(name, &security)))
         .transpose()?;
-    let node_options = options.get_node_options(address, connector.clone(), &limits);
-    if waybill_net::is_wildcard_address(&node_options.advertise_address) {
-        return Err(ServerError::WildcardAdvertised(
-            node_options.advertise_address,
-        ));
-    }
+    let advertise_address = options.check_advertised_address(address)?;
+    let node_options = options.get_node_options(advertise_address, connector.clone(), &limits);
     let own_addresses = [&node_options.advertise_address, &address.to_string()];
     if let Some(upstream) = options
         .follow
@@ -219,7 +226,7 @@ pub fn run_server(
             never = reloader.maintain_credentials(&context, &connector) => match never {},
             never = table_repair::repair_tables(&context, &connector) => match never {},
             never = context.sentinel.run_tasks(&context, &connector) => match never {},
-            never = govern_memory(&node, memory_plan, release_free_heap) => match never {},
+            never = govern_memory(&node, memory_plan, hooks.release_free_heap) => match never {},
             error = node.wait_for_failure() => Err(error.into()),
             _ = interrupt.recv() => Ok(()),
             () = async { terminate.recv().await; node.hand_over().await } => Ok(()),

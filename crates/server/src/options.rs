@@ -12,7 +12,7 @@ use waybill_protocol::parse_duration;
 use waybill_replication::{MAX_ZONE_BYTES, NodeOptions, ReplicationTimings};
 
 use crate::resources::{MIN_MEMORY_LIMIT_BYTES, ResourceLimits};
-use crate::{HttpOptions, SecurityOptions};
+use crate::{HttpOptions, SecurityOptions, ServerError};
 
 const MIN_TEST_MEMORY_LIMIT_BYTES: u64 = 16 << 20;
 const MAX_MEMORY_LIMIT_BYTES: u64 = 1 << 50;
@@ -40,15 +40,22 @@ pub struct ServeOptions {
     #[arg(long, value_name = "NAME", value_parser = parse_cluster_name)]
     pub cluster_name: Option<String>,
     /// Run as a follower of this primary or follower
-    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address, group = "upstream")]
     pub follow: Option<String>,
+    /// Instead of --follow: without a database, wait for the primary among these nodes and follow it.
+    /// The list can be the same on every node
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address, value_delimiter = ',', group = "upstream")]
+    pub peers: Vec<String>,
+    /// Instead of `waybill init`: create the database if all --peers answer and none was ever used
+    #[arg(long, requires = "peers", conflicts_with_all = ["follow", "no_vote"])]
+    pub bootstrap: bool,
     /// Acknowledge a commit only once this many followers have synced it, and fail over
     /// automatically. With 0, the primary acknowledges alone. Logged when this node starts as the
     /// primary [default: the logged value, which starts at 0 and becomes 1 with the third node]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(..=15))]
     pub sync_followers: Option<u8>,
     /// Failure domain of this node, such as a rack or an availability zone. The voters are spread
-    /// over zones [default: a zone of its own]
+    /// over zones [default, or if empty: a zone of its own]
     #[arg(long, value_name = "NAME", value_parser = parse_zone)]
     pub zone: Option<String>,
     /// Before a follower starts, take its first copy, and the log that its upstream no longer has,
@@ -56,13 +63,13 @@ pub struct ServeOptions {
     #[arg(long, value_name = "LOCATION")]
     pub repository: Option<String>,
     /// Keep this follower from becoming a voter
-    #[arg(long, requires = "follow")]
+    #[arg(long, requires = "upstream")]
     pub no_vote: bool,
     /// Elect a new primary after this long without one that can commit, or 2/5 of it if it is silent
     #[arg(long, value_name = "DURATION", default_value = "750ms", value_parser = parse_election_timeout)]
     pub election_timeout: Duration,
     /// Let a restarted follower serve reads before it has caught up
-    #[arg(long, requires = "follow")]
+    #[arg(long, requires = "upstream")]
     pub allow_stale_reads: bool,
     /// Declare the data directory current, so that a primary waits for no node to confirm it, and a
     /// follower may catch up with any serving voter. An old disk then loses commits, so pass it
@@ -132,21 +139,31 @@ pub struct ServeOptions {
 }
 
 impl ServeOptions {
-    pub(crate) fn get_node_options(
+    /// Returns the address that the node advertises if it listens on `bound_address`.
+    pub(crate) fn check_advertised_address(
         &self,
         bound_address: SocketAddr,
+    ) -> Result<String, ServerError> {
+        let address = (self.advertise.clone()).unwrap_or_else(|| bound_address.to_string());
+        match waybill_net::is_wildcard_address(&address) {
+            true => Err(ServerError::WildcardAdvertised(address)),
+            false => Ok(address),
+        }
+    }
+
+    pub(crate) fn get_node_options(
+        &self,
+        advertise_address: String,
         connector: Connector,
         limits: &ResourceLimits,
     ) -> NodeOptions {
         NodeOptions {
             data_directory: self.data_dir.clone(),
-            advertise_address: self
-                .advertise
-                .clone()
-                .unwrap_or_else(|| bound_address.to_string()),
+            advertise_address,
             follow: self.follow.clone(),
+            follows_primary: !self.peers.is_empty(),
             sync_follower_count: self.sync_followers.map(usize::from),
-            zone: self.zone.clone(),
+            zone: self.zone.clone().filter(|zone| !zone.is_empty()),
             declines_vote: self.no_vote,
             allow_stale_reads: self.allow_stale_reads,
             trust_copied_directory: self.trust_copied_directory,
@@ -242,10 +259,10 @@ fn parse_election_timeout(text: &str) -> Result<Duration, String> {
 
 fn parse_zone(text: &str) -> Result<String, String> {
     let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
-    match (1..=MAX_ZONE_BYTES).contains(&text.len()) && text.bytes().all(is_allowed) {
+    match text.len() <= MAX_ZONE_BYTES && text.bytes().all(is_allowed) {
         true => Ok(text.to_owned()),
         false => Err(format!(
-            "expected 1 to {MAX_ZONE_BYTES} ASCII letters, digits, '-', '_' or '.'"
+            "expected at most {MAX_ZONE_BYTES} ASCII letters, digits, '-', '_' or '.'"
         )),
     }
 }

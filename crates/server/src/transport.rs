@@ -40,7 +40,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 const OVERDRAFT_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// That timeout is counted in ticks, so that a pause of the node consumes at most one of them.
 const OVERDRAFT_STALL_TICK_COUNT: u32 = 4;
-const PLAIN_TEXT_REPLY: &[u8] = b"-ERR this node accepts only TLS connections\r\n";
+pub const PLAIN_TEXT_REPLY: &[u8] = b"-ERR this node accepts only TLS connections\r\n";
 
 pub struct Transport {
     stream: Box<dyn PeerStream>,

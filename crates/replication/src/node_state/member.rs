@@ -123,6 +123,7 @@ impl NodeState {
     pub(crate) fn follows_primary(&self) -> bool {
         let record = self.get_record();
         record.follows_primary
+            || self.options.follows_primary
             || self.options.follow.is_none()
             || (self.get_membership()).is_some_and(|logged| {
                 // An asynchronous voter first learns what runs at a new `--follow` address.
@@ -153,6 +154,7 @@ impl NodeState {
         let has_relay = |logged: Arc<LoggedMembership>| {
             let membership = &logged.membership;
             !(record.follows_primary
+                || self.options.follows_primary
                 || membership.is_synchronous()
                 || self.options.follow.is_none())
                 && record

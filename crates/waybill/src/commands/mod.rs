@@ -29,7 +29,7 @@ use crate::runtime::run_to_completion;
 pub enum Command {
     /// Create a new database. Refuses a directory that holds one.
     Init(init::Options),
-    /// Run the primary, or a follower with --follow.
+    /// Run the primary, or a follower with --follow, or either with --peers.
     Serve(Box<serve::Options>),
     /// Run a primary and its followers as processes on this machine, restarting any that dies.
     Cluster(cluster::Options),

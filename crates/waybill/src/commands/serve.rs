@@ -3,12 +3,13 @@
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use tokio::runtime::Runtime;
-use waybill_backup::StartingFollower;
+use waybill_backup::{Repository, StartingFollower};
 use waybill_client::Connector;
 use waybill_engine::DatabaseOptions;
 pub use waybill_server::ServeOptions as Options;
+use waybill_server::ServerHooks;
 use waybill_vfs::OsFileSystem;
 
 use crate::logging;
@@ -26,7 +27,12 @@ pub fn run(options: Options) -> Result<ExitCode> {
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MS) };
     reject_other_owner(&options.data_dir, "node")?;
     logging::start_writer_thread()?;
-    waybill_server::run_server(options, release_free_heap, catch_up_from_repository)?;
+    let hooks = ServerHooks {
+        release_free_heap,
+        prepare_directory: catch_up_from_repository,
+        check_creation: check_repository_is_empty,
+    };
+    waybill_server::run_server(options, hooks)?;
     logging::wait_for_queued_lines();
     Ok(ExitCode::SUCCESS)
 }
@@ -51,6 +57,19 @@ fn catch_up_from_repository(
     if let Err(error) = catch_up() {
         tracing::warn!("starting without --repository: {error:#}");
     }
+}
+
+fn check_repository_is_empty(options: &Options) -> Result<()> {
+    let Some(location) = &options.repository else {
+        return Ok(());
+    };
+    let read = async { Repository::open(location).await?.read_database_id().await };
+    let database_id = (Runtime::new()?.block_on(read)).context("--repository cannot be read")?;
+    ensure!(
+        database_id.is_none(),
+        "--repository has a backup; restore it into the directory of one peer"
+    );
+    Ok(())
 }
 
 fn release_free_heap() {

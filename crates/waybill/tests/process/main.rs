@@ -3,6 +3,7 @@
 
 mod authentication;
 mod backup;
+mod bootstrap;
 mod certificates;
 mod chains;
 mod change_feed;

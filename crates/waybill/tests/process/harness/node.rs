@@ -104,6 +104,20 @@ impl Node {
 
     /// Starts the process, and waits until it listens or has exited.
     pub fn spawn(&mut self) {
+        self.spawn_without_waiting();
+        let process = self.process.as_mut().unwrap();
+        for line in BufReader::new(process.take_stdout().unwrap()).lines() {
+            let line = line.unwrap();
+            if let Some(url) = line.strip_prefix("status page at ") {
+                self.http_url = url.into();
+            } else if let Some(address) = line.strip_prefix("listening on ") {
+                self.address = address.into();
+                break;
+            }
+        }
+    }
+
+    pub fn spawn_without_waiting(&mut self) {
         assert!(self.process.is_none(), "the node is running");
         let arguments = format!(
             "serve --io-threads 2 --listen {} {}",
@@ -122,17 +136,7 @@ impl Node {
             .arg(self.disk.get_data_directory())
             .stdout(Stdio::piped())
             .stderr(fs::File::create(self.disk.get_stderr_path()).unwrap());
-        let mut process = Process::spawn(&mut command).unwrap();
-        for line in BufReader::new(process.take_stdout().unwrap()).lines() {
-            let line = line.unwrap();
-            if let Some(url) = line.strip_prefix("status page at ") {
-                self.http_url = url.into();
-            } else if let Some(address) = line.strip_prefix("listening on ") {
-                self.address = address.into();
-                break;
-            }
-        }
-        self.process = Some(process);
+        self.process = Some(Process::spawn(&mut command).unwrap());
     }
 
     /// Starts the process, and waits until it serves.
