@@ -57,7 +57,7 @@ pub(crate) struct Background {
     /// Followers apply the same log, and would all flush at the same moment with equal scales.
     checkpoint_scale_factor: f64,
     write_load: Mutex<WriteLoadMeter>,
-    log_ages: Mutex<LogAges>,
+    pub(crate) log_ages: Mutex<LogAges>,
     scrub: Mutex<Scrub>,
     next_file_check_time: Mutex<Duration>,
     file_check_count: AtomicUsize,

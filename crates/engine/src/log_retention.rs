@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use waybill_wal::Lsn;
 
-use crate::Database;
+use crate::{Database, DatabaseOptions};
 
 /// The number of samples per retention time, which bounds their memory and the excess log.
 const SAMPLE_COUNT: u32 = 64;
@@ -23,6 +23,8 @@ pub(crate) struct LogAges {
     /// The samples within the retention time, oldest first.
     samples: VecDeque<(Duration, Lsn)>,
     expired_lsn: Lsn,
+    /// Replaces the retention in the database's own options.
+    options: Option<DatabaseOptions>,
 }
 
 impl LogAges {
@@ -42,6 +44,11 @@ impl LogAges {
 }
 
 impl Database {
+    /// Adopts the size, the time and the store fraction of the log retention in `options`.
+    pub fn set_log_retention(&self, options: &DatabaseOptions) {
+        self.background.log_ages.lock().options = Some(options.clone());
+    }
+
     /// Returns whether the disk needs the space of the log that recovery does not.
     pub(crate) fn must_release_log(&self) -> bool {
         self.get_available_disk_bytes() / 2 < self.options.disk_reserve_bytes
@@ -49,7 +56,10 @@ impl Database {
 
     /// Returns the bytes of log to keep before `required_after`.
     pub(crate) fn choose_retention_bytes(&self, ages: &mut LogAges, required_after: Lsn) -> u64 {
-        let (log, options) = (&self.log, &self.options);
+        let (log, options) = (
+            &self.log,
+            ages.options.as_ref().unwrap_or(&self.options).clone(),
+        );
         let durable_lsn: Lsn = log.get_durable_position().lsn;
         let now: Duration = self.clock.get_monotonic_time();
         let expired_lsn: Lsn = ages.record_sample(now, durable_lsn, options.log_retention_time);

@@ -108,6 +108,10 @@ pub enum Command<'a> {
     Ping(Option<&'a [u8]>),
     Echo(&'a [u8]),
     Quit,
+    ListSettings {
+        patterns: Arguments<'a>,
+    },
+    ReloadSettings,
     DescribeRole,
     QuerySentinel(crate::SentinelRequest<'a>),
     ChangeSubscriptions(crate::SubscriptionChange<'a>),
@@ -240,6 +244,14 @@ impl<'a> Command<'a> {
                 let library_name = arguments.next().filter(|_| is_library_name);
                 return Ok(Self::SetClientAttribute { library_name });
             }
+            CommandKind::ListSettings => {
+                arguments.clone().take_bytes("pattern")?;
+                arguments.check_pattern_lengths()?;
+                return Ok(Self::ListSettings {
+                    patterns: arguments,
+                });
+            }
+            CommandKind::ReloadSettings => Self::ReloadSettings,
             CommandKind::DescribeRole => Self::DescribeRole,
             CommandKind::QuerySentinel => Self::QuerySentinel(arguments.take_sentinel_request()?),
             CommandKind::ChangeSubscriptions => {
@@ -343,6 +355,13 @@ impl<'a> Arguments<'a> {
             b"REPAIR.READ" => CommandKind::ReadForRepair,
             b"DB.CHECKPOINT" => CommandKind::Checkpoint,
             b"INFO" => CommandKind::Info,
+            b"CONFIG" if self.take_if_keyword("GET") => CommandKind::ListSettings,
+            b"CONFIG" if self.take_if_keyword("RELOAD") => CommandKind::ReloadSettings,
+            b"CONFIG" => {
+                return Err(Error::invalid(
+                    "expected CONFIG GET pattern or CONFIG RELOAD; a setting changes in the file of --config",
+                ));
+            }
             b"ROLE" => CommandKind::DescribeRole,
             b"SENTINEL" => CommandKind::QuerySentinel,
             b"SUBSCRIBE" | b"PSUBSCRIBE" | b"UNSUBSCRIBE" | b"PUNSUBSCRIBE" => {

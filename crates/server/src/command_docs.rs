@@ -103,6 +103,10 @@ const COMMANDS: &[(&str, &str)] = &[
         "lsn: tells the node that a backup has reached an LSN",
     ),
     ("info", "describes the node"),
+    (
+        "config",
+        "GET pattern ... | RELOAD: shows the settings, or reads them again",
+    ),
     ("role", "returns the node's role as Redis would"),
     (
         "sentinel",

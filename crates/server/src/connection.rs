@@ -29,7 +29,7 @@ pub async fn serve_connection(
     mut slot: Slot,
     context: &Arc<ServerContext>,
 ) -> io::Result<()> {
-    let deadline = Instant::now() + context.options.security.auth_timeout;
+    let deadline = Instant::now() + context.settings.get_options().security.auth_timeout;
     let transport = timeout_at(
         deadline,
         Transport::accept(socket, context, slot.client.clone()),

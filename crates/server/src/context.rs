@@ -21,9 +21,11 @@ use crate::deletion_log::DeletionLog;
 use crate::import_pacing::ImportPacer;
 use crate::process_memory::ProcessMemory;
 use crate::read::{BlockingReads, ReadAdmission};
+use crate::reload::ReloadRequests;
 use crate::resources::{MIN_MEMORY_LIMIT_BYTES, ResourceLimits};
 use crate::security::Security;
 use crate::sentinel::Sentinel;
+use crate::settings::{Settings, apply_log_retention};
 use crate::slow_log::SlowLog;
 use crate::snapshots::Snapshots;
 use crate::write_stall::WriteStallMonitor;
@@ -34,7 +36,10 @@ const SNAPSHOT_EXPIRY_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct ServerContext {
     pub node: Arc<Node>,
+    /// As at the start. [`Self::settings`] has those that a reload changes.
     pub options: ServeOptions,
+    pub settings: Settings,
+    pub reload_requests: ReloadRequests,
     security: ArcSwap<Security>,
     pub limits: ResourceLimits,
     pub process_memory: Arc<ProcessMemory>,
@@ -92,6 +97,8 @@ impl ServerContext {
             deletion_log: DeletionLog::default(),
             last_backup: Mutex::default(),
             repair_failure: Mutex::default(),
+            settings: Settings::new(options.clone()),
+            reload_requests: ReloadRequests::default(),
             node,
             options,
             security: ArcSwap::from_pointee(security),
@@ -203,8 +210,9 @@ impl ServerContext {
                 .filter(|_| has_waiting_reads && is_memory_low())
                 .map_or(0, |database| database.get_applied_lsn());
             self.min_read_lsn.store(min_lsn, Relaxed);
+            apply_log_retention(self);
             self.snapshots.expire(
-                self.options.snapshot_timeout,
+                self.settings.get_options().snapshot_timeout,
                 database.as_ref(),
                 is_memory_low,
             );

@@ -90,7 +90,7 @@ impl Health {
     }
 
     fn assess_service(&mut self, context: &ServerContext, status: &NodeStatus) {
-        let max_lag = context.options.http.ready_max_lag;
+        let max_lag = context.settings.get_options().http.ready_max_lag;
         let problem = if status.state == State::Halted {
             "the node has halted".to_owned()
         } else if status.state != State::Serving {

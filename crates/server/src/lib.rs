@@ -14,7 +14,6 @@ mod commit_stages;
 mod connection;
 mod context;
 mod counters;
-mod credential_reload;
 mod deletion_log;
 mod eviction_queue;
 mod health;
@@ -30,11 +29,13 @@ mod output_buffer;
 mod pattern;
 mod process_memory;
 mod read;
+mod reload;
 mod reply_queue;
 mod resources;
 mod security;
 mod sentinel;
 mod session;
+mod settings;
 mod slow_log;
 mod snapshots;
 mod table_repair;
@@ -57,11 +58,11 @@ use waybill_replication::{Node, NodeError};
 use waybill_vfs::OsFileSystem;
 
 use context::ServerContext;
-use credential_reload::CredentialReloader;
 pub use http::HttpOptions;
 use listener::Listener;
 use memory_governor::govern_memory;
 pub use options::ServeOptions;
+use reload::Reloader;
 use resources::ResourceLimits;
 use security::Security;
 pub use security::SecurityOptions;
@@ -151,11 +152,13 @@ pub struct ServerHooks {
     pub release_free_heap: fn(),
     /// Runs before the node listens, and while SIGTERM still ends the process at once.
     pub prepare_directory: fn(&ServeOptions, &DatabaseOptions, &Connector),
+    /// Parses the options again, and applies their log level.
+    pub reload_options: fn() -> Result<ServeOptions, String>,
     /// Can keep `--bootstrap` from creating a database. The error is the reason.
     pub check_creation: fn(&ServeOptions) -> anyhow::Result<()>,
 }
 
-/// Runs a node until SIGINT or SIGTERM, or until it fails. SIGHUP reloads its passwords and
+/// Runs a node until SIGINT or SIGTERM, or until it fails. SIGHUP reloads its settings, passwords and
 /// certificates.
 pub fn run_server(mut options: ServeOptions, hooks: ServerHooks) -> Result<(), ServerError> {
     let limits = ResourceLimits::detect(&options)?;
@@ -163,7 +166,7 @@ pub fn run_server(mut options: ServeOptions, hooks: ServerHooks) -> Result<(), S
         .enable_all()
         .build()?;
     let _runtime_guard = runtime.enter();
-    let reloader = CredentialReloader::start(&options.security)?;
+    let reloader = Reloader::start(&options.security)?;
     let (security, connector) = Security::load(&options.security, None)?;
     let early_exit = bootstrap::exit_at_stop_signals()?;
     if !options.peers.is_empty() {
@@ -223,7 +226,7 @@ pub fn run_server(mut options: ServeOptions, hooks: ServerHooks) -> Result<(), S
             never = context.read_admission.control_limit(&node) => match never {},
             never = context.write_stall.sample_writes() => match never {},
             never = context.expire_snapshots() => match never {},
-            never = reloader.maintain_credentials(&context, &connector) => match never {},
+            never = reloader.serve_reloads(&context, &connector, hooks.reload_options) => match never {},
             never = table_repair::repair_tables(&context, &connector) => match never {},
             never = context.sentinel.run_tasks(&context, &connector) => match never {},
             never = govern_memory(&node, memory_plan, hooks.release_free_heap) => match never {},

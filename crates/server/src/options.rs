@@ -1,5 +1,6 @@
 //! The settings of `waybill serve`.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
@@ -136,6 +137,9 @@ pub struct ServeOptions {
     /// The HTTP listener
     #[command(flatten)]
     pub http: HttpOptions,
+    /// The text of every option by its name, as given or by default, or else empty
+    #[arg(skip)]
+    pub texts: BTreeMap<String, String>,
 }
 
 impl ServeOptions {

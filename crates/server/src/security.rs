@@ -110,6 +110,8 @@ impl Role {
             | CommandKind::PinView
             | CommandKind::ReadForRepair
             | CommandKind::Checkpoint
+            | CommandKind::ListSettings
+            | CommandKind::ReloadSettings
             | CommandKind::ListClients
             | CommandKind::KillClient
             | CommandKind::ListSlowRequests

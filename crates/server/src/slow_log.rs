@@ -1,6 +1,7 @@
 //! The most recent requests that took longer than `--slow-log-threshold`.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
@@ -26,18 +27,23 @@ struct Entry {
     client_name: String,
 }
 
+#[derive(Default)]
 pub struct SlowLog {
-    threshold: Duration,
+    threshold_ns: AtomicU64,
     /// The newest first.
     entries: Mutex<VecDeque<Entry>>,
 }
 
 impl SlowLog {
     pub fn new(threshold: Duration) -> Self {
-        Self {
-            threshold,
-            entries: Mutex::default(),
-        }
+        let log = Self::default();
+        log.set_threshold(threshold);
+        log
+    }
+
+    pub fn set_threshold(&self, threshold: Duration) {
+        let threshold_ns = threshold.as_nanos().try_into().unwrap_or(u64::MAX);
+        self.threshold_ns.store(threshold_ns, Relaxed);
     }
 
     /// Adds the request that `describe` names, if `duration` is above the threshold.
@@ -48,7 +54,7 @@ impl SlowLog {
         duration: Duration,
         describe: impl FnOnce() -> Vec<String>,
     ) {
-        if duration <= self.threshold {
+        if duration.as_nanos() <= self.threshold_ns.load(Relaxed).into() {
             return;
         }
         let mut entry = Entry {

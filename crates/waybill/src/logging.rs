@@ -11,11 +11,14 @@ use std::time::{Duration, Instant};
 
 use clap::{Args, ValueEnum};
 use tracing::level_filters::LevelFilter;
+use tracing_subscriber::prelude::*;
+use tracing_subscriber::{Registry, reload};
 
 const MAX_QUEUED_BYTES: usize = 1 << 20;
 /// How long an exiting process waits for its queued lines.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
+static LEVEL_HANDLE: OnceLock<reload::Handle<LevelFilter, Registry>> = OnceLock::new();
 static QUEUE: OnceLock<Sender<Vec<u8>>> = OnceLock::new();
 static QUEUED_BYTES: AtomicUsize = AtomicUsize::new(0);
 static DROPPED_LINE_COUNT: AtomicUsize = AtomicUsize::new(0);
@@ -41,16 +44,23 @@ enum Format {
 }
 
 pub fn install_subscriber(options: &Options) {
-    let builder = tracing_subscriber::fmt()
+    let (filter, handle) = reload::Layer::new(options.log_level);
+    LEVEL_HANDLE.get_or_init(|| handle);
+    let registry = tracing_subscriber::registry().with(filter);
+    let layer = tracing_subscriber::fmt::layer()
         .with_writer(|| LogWriter)
-        .with_max_level(options.log_level)
         .with_target(false)
         // The subscriber would report a failed write with `eprintln!`, which then panics.
         .log_internal_errors(false);
     match options.log_format {
-        Format::Text => builder.with_ansi(io::stderr().is_terminal()).init(),
-        Format::Json => builder.json().flatten_event(true).init(),
+        Format::Text => (registry.with(layer.with_ansi(io::stderr().is_terminal()))).init(),
+        Format::Json => registry.with(layer.json().flatten_event(true)).init(),
     }
+}
+
+pub fn set_level(options: &Options) {
+    let handle = LEVEL_HANDLE.get().expect("the subscriber is installed");
+    (handle.reload(options.log_level)).expect("the global subscriber is never dropped");
 }
 
 /// Makes every later write to [`LogWriter`] non-blocking.

@@ -4,18 +4,25 @@
 //! all three sources pass through the same validation. A flag overrides the environment, which
 //! overrides the file.
 
-use std::ffi::OsString;
+use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use clap::error::ErrorKind;
 use clap::parser::ValueSource;
 use clap::{Arg, ArgMatches, Command, CommandFactory, FromArgMatches, value_parser};
 use toml::{Table, Value};
+use waybill_server::ServeOptions;
 
-use crate::Options;
+use crate::commands::Command::Serve;
+use crate::{Options, logging};
 
 const SUBCOMMAND: &str = "serve";
 const CONFIG_OPTION: &str = "config";
+
+/// The file that this process has read first.
+static CONFIG_FILE: OnceLock<PathBuf> = OnceLock::new();
 
 /// Returns the definition of the whole command line.
 pub fn build_command() -> Command {
@@ -49,6 +56,7 @@ pub fn parse_options(mut arguments: Vec<OsString>) -> Result<Options, clap::Erro
         })?;
         arguments.extend(file_arguments);
         config_file = Some(path);
+        CONFIG_FILE.get_or_init(|| path.clone());
     }
     let command =
         build_command().mut_subcommand(SUBCOMMAND, |serve| serve.mut_args(ignore_false_variable));
@@ -61,8 +69,59 @@ pub fn parse_options(mut arguments: Vec<OsString>) -> Result<Options, clap::Erro
             let message = format!("{cause}\nOptions were also read from {path}.\n");
             Err(clap::Error::raw(error.kind(), message))
         }
-        (result, _) => Options::from_arg_matches(&result?),
+        (result, _) => {
+            let matches = result?;
+            let mut options = Options::from_arg_matches(&matches)?;
+            if let (Serve(options), Some((_, matches))) =
+                (&mut options.command, matches.subcommand())
+            {
+                options.texts = list_setting_texts(matches);
+            }
+            Ok(options)
+        }
     }
+}
+
+/// Parses the command line and its file again, and applies the log level.
+pub fn reload_options() -> Result<ServeOptions, String> {
+    if CONFIG_FILE
+        .get()
+        .is_some_and(|path| path.metadata().is_ok_and(|file| !file.is_file()))
+    {
+        return Err("--config is not a regular file, so it cannot be read again".to_owned());
+    }
+    let options = parse_options(std::env::args_os().collect()).map_err(|error| {
+        let text = error.to_string();
+        let cause = text.trim_start_matches("error: ").split("\n\n").next();
+        cause.unwrap_or_default().trim_end().replace('\n', "; ")
+    })?;
+    let Serve(serve_options) = options.command else {
+        unreachable!("only `serve` reloads its options");
+    };
+    logging::set_level(&options.logging);
+    Ok(*serve_options)
+}
+
+fn build_serve_command() -> Command {
+    let mut command = build_command();
+    // This adds the global options to the subcommand.
+    command.build();
+    let serve = command.find_subcommand(SUBCOMMAND).expect("it is defined");
+    serve.clone()
+}
+
+fn list_setting_texts(matches: &ArgMatches) -> BTreeMap<String, String> {
+    let serve = build_serve_command();
+    let settings = (serve.get_arguments()).filter(|it| it.get_env().is_some() && !it.is_hide_set());
+    let texts = settings.filter_map(|option| {
+        let values = matches
+            .get_raw(option.get_id().as_str())
+            .into_iter()
+            .flatten();
+        let text = Vec::from_iter(values.map(OsStr::to_string_lossy)).join(",");
+        Some((option.get_long()?.to_owned(), text))
+    });
+    texts.collect()
 }
 
 /// To `clap`, a switch whose variable is `false` is present, and could conflict with other options.
@@ -88,11 +147,7 @@ fn read_config_file(path: &Path, matches: &ArgMatches) -> Result<Vec<OsString>, 
             + 1;
         format!("line {line_number}: {}", error.message())
     })?;
-    let mut command = build_command();
-    // This adds the global options to the subcommand.
-    command.build();
-    let serve = command.find_subcommand(SUBCOMMAND).expect("it is defined");
-
+    let serve = build_serve_command();
     let mut arguments = Vec::new();
     for (key, value) in &table {
         let is_setting = |option: &&Arg| option.get_env().is_some() && key != CONFIG_OPTION;

@@ -134,7 +134,7 @@ async fn serve_connection(socket: TcpStream, context: &ServerContext) -> io::Res
 }
 
 fn answer_request(request: &Request<Incoming>, context: &ServerContext) -> Response {
-    if !access::is_host_allowed(request.headers(), &context.options) {
+    if !access::is_host_allowed(request.headers(), &context.settings.get_options()) {
         let message = "unknown host name; add it to --http-allow-host";
         return build_message(StatusCode::MISDIRECTED_REQUEST, message);
     }

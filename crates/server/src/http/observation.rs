@@ -1,6 +1,7 @@
 //! The state of the node at one moment, from which every endpoint derives its reply.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde_json::json;
 use waybill_replication::{NodeStatus, Role, State, UNKNOWN_LAG};
@@ -21,6 +22,7 @@ pub struct Observation<'a> {
     pub info: BTreeMap<String, String>,
     pub health: Health,
     pub tables: Vec<TableSize>,
+    max_lag: Duration,
     pub totals: Totals,
     pub commit_stages: StageSums,
     pub has_corruption: bool,
@@ -37,6 +39,7 @@ impl<'a> Observation<'a> {
         let health = Health::assess(context, &status);
         Self {
             options,
+            max_lag: context.settings.get_options().http.ready_max_lag,
             info: list_info_fields(context, &status, &health)
                 .into_iter()
                 .collect(),
@@ -68,7 +71,7 @@ impl<'a> Observation<'a> {
 
     /// Fails if reads should go to another node.
     pub fn check_readiness(&self) -> Result<(), String> {
-        let (lag, limit) = (self.status.lag, self.options.http.ready_max_lag);
+        let (lag, limit) = (self.status.lag, self.max_lag);
         if self.status.state != State::Serving {
             return Err(self.info["state"].clone());
         }

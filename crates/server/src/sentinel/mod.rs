@@ -47,7 +47,7 @@ pub fn get_cluster_name(context: &ServerContext) -> &str {
 
 /// Returns the address of the primary, if this node has recent evidence of it.
 pub fn find_primary<'a>(context: &ServerContext, status: &'a NodeStatus) -> Option<&'a str> {
-    let is_current = status.lag <= context.options.http.ready_max_lag;
+    let is_current = status.lag <= context.settings.get_options().http.ready_max_lag;
     let is_known = match status.role {
         Role::Primary => {
             let is_synchronous = (status.membership.as_ref()).is_some_and(|it| it.is_synchronous());

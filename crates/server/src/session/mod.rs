@@ -7,6 +7,7 @@
 mod authentication;
 mod cluster;
 mod compatibility;
+mod configuration;
 mod discovery;
 mod feed;
 mod feed_epochs;
@@ -256,6 +257,8 @@ impl<'a> Session<'a> {
             }
             Command::Ping(message) => self.answer_ping(message),
             Command::Echo(message) => self.get_writer().write_bytes(message),
+            Command::ListSettings { patterns } => self.list_settings(patterns),
+            Command::ReloadSettings => self.reload_settings().await?,
             Command::DescribeRole => self.describe_role(),
             Command::QuerySentinel(request) => self.answer_sentinel_request(request).await?,
             Command::ChangeSubscriptions(change) => self.change_subscriptions(change)?,

@@ -35,7 +35,8 @@ pub async fn repair_tables(context: &ServerContext, connector: &Connector) -> In
     loop {
         sleep((POLL_INTERVAL * (1 << failure_count.min(16))).min(MAX_RETRY_DELAY)).await;
         let database = (context.node.get_database()).filter(|database| {
-            !context.options.no_repair && database.get_repair_statistics().damaged_file_count > 0
+            !context.settings.get_options().no_repair
+                && database.get_repair_statistics().damaged_file_count > 0
         });
         let result = match database {
             Some(database) => {

@@ -30,6 +30,7 @@ pub fn run(options: Options) -> Result<ExitCode> {
     let hooks = ServerHooks {
         release_free_heap,
         prepare_directory: catch_up_from_repository,
+        reload_options: crate::settings::reload_options,
         check_creation: check_repository_is_empty,
     };
     waybill_server::run_server(options, hooks)?;

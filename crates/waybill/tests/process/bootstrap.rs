@@ -136,9 +136,12 @@ fn new_database_acknowledges_nothing_on_one_disk() {
         std::os::unix::fs::symlink("/nonexistent/directory", path).unwrap();
         node.spawn_without_waiting();
     }
-    first.spawn();
-    first.wait_for_info("wait_reason", "sync_followers");
-    assert_contains(&first.connect().execute("TABLE.CREATE t n INT"), "LOADING");
+    for _ in 0..2 {
+        first.spawn();
+        first.wait_for_info("wait_reason", "sync_followers");
+        assert_contains(&first.connect().execute("TABLE.CREATE t n INT"), "LOADING");
+        first.kill();
+    }
 }
 
 #[test]

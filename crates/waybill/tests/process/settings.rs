@@ -2,9 +2,10 @@
 
 use std::process::Command;
 
+use rustix::process::Signal;
 use tempfile::tempdir;
 
-use crate::harness::{Node, assert_contains, build_command, run_command};
+use crate::harness::{Node, assert_contains, build_command, run_command, wait_until};
 
 const EXAMPLE_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/waybill.toml");
 
@@ -212,4 +213,81 @@ fn follow_takes_one_address_of_another_node() {
         let output = crate::harness::run_in_directory(&arguments, directory.path());
         assert_contains(&output.expect_status(2).stderr, expected);
     }
+}
+
+#[test]
+fn config_get_shows_given_default_and_computed_values() {
+    let node = Node::create_primary("--memory-limit 1GiB --http-allow-host a.test,b.test");
+    let mut connection = node.connect();
+    for (patterns, expected) in [
+        (
+            "MEMORY-* no-repair",
+            "[memory-limit 1024MiB no-repair false]",
+        ),
+        (
+            "log-*",
+            "[log-format text log-level info log-retention 4096MiB log-retention-time 2m]",
+        ),
+        (
+            "http-allow-host zone",
+            "[http-allow-host a.test,b.test zone ]",
+        ),
+        ("sync-followers", "[sync-followers 0]"),
+        ("save [ test-*", "[]"),
+    ] {
+        assert_eq!(
+            connection.execute(&format!("CONFIG GET {patterns}")),
+            expected
+        );
+    }
+    assert_contains(&connection.execute("CONFIG SET zone a"), "CONFIG RELOAD");
+}
+
+#[test]
+fn reload_applies_what_can_change_and_names_the_rest() {
+    let directory = tempdir().unwrap();
+    let config_file = directory.path().join("waybill.toml");
+    std::fs::write(
+        &config_file,
+        "log-level = 'error'\nslow-log-threshold = '1h'",
+    )
+    .unwrap();
+    let arguments = format!("--config {} --auth-timeout 7s", config_file.display());
+    let node = Node::create_primary(&arguments);
+    let mut connection = node.connect();
+    let lsn = connection.put_rows("a/", 1);
+    assert_eq!(connection.execute("SLOWLOG GET"), "[]");
+
+    let text = "slow-log-threshold = '0s'\nlog-retention = '0'\nzone = 'east'\nauth-timeout = '1s'";
+    std::fs::write(&config_file, text).unwrap();
+    assert_eq!(
+        connection.execute("CONFIG RELOAD"),
+        "[applied [log-level log-retention slow-log-threshold] needs_restart [zone]]"
+    );
+
+    node.wait_for_log_line("settings reloaded");
+    connection.truncate_log_past(lsn);
+    assert!(connection.get_info_number("log_written_bytes") < 1 << 30);
+    assert_ne!(connection.execute("SLOWLOG GET"), "[]");
+    let query = "CONFIG GET auth-timeout slow-log-threshold zone";
+    let expected = "[auth-timeout 7s slow-log-threshold 0s zone ]";
+    assert_eq!(connection.execute(query), expected);
+
+    std::fs::write(
+        &config_file,
+        "slow-log-threshold = '1s'\nlog-retention = 'much'",
+    )
+    .unwrap();
+    let reply = connection.execute("CONFIG RELOAD");
+    assert!(
+        reply.starts_with("ERR keeping the old settings") && reply.contains("much"),
+        "{reply}"
+    );
+    assert_eq!(connection.execute(query), expected);
+
+    std::fs::write(&config_file, "slow-log-threshold = '2s'").unwrap();
+    node.send_signal(Signal::HUP);
+    wait_until("the setting has changed", || {
+        connection.execute(query).contains("2s")
+    });
 }

@@ -1,0 +1,31 @@
+# One command line for every node
+
+A trial as a new user (by a model) could not write a StatefulSet: `init` must run on exactly one node, exactly once, and every other node needs its own `--follow`. The usual
+workaround, "pod 0 runs `init` if its volume is empty", creates a second database when that volume is lost.
+
+## Design
+
+`--peers` is a stage before the node starts, and ends by choosing between `init` and a `--follow` address. The failover protocol is unchanged, and a restart uses the stored upstream, as if
+with its original command line.
+
+| Option | Verdict |
+|---|---|
+| Run every node as an empty follower, and let one turn into the primary | A follower can report "no database" while a whole seed waits in its socket buffer |
+| A stage in which the node only answers `INFO` (chosen) | "Unused" means that no node file exists, and the node file precedes every connection to an upstream |
+
+## Why no second database appears
+
+| History | Guard |
+|---|---|
+| A partition, or a peer that is down | Every listed peer must answer |
+| Two nodes see the same unused peers | Only the first address creates, and all lists must be equal |
+| Two names lead to one process, and hide a third | The answers must come from distinct processes. A node finds itself in the list in the same way, not by comparing names |
+| B answers "unused", then seeds from C, which loses its volume and answers "unused" too | Two rounds with the same processes. Each was unused in both, so all were at one moment |
+| The creator acknowledges a commit alone and loses its volume, before any follower has joined | With three peers, the database starts with k = 1 |
+| All volumes are lost | `--repository` must be empty. Without it, the peers' disks and messages are those of a new cluster |
+
+The fourth and fifth were found on paper, after a first design with one round and the default k. Two live processes under one name, during the first second of a cluster, are outside these guards, as a clone is elsewhere.
+
+A crash during `init` itself, or the loss of the creator's volume before any seed has finished, leaves used directories without a database. The nodes then wait and say so. An unfinished restore looks the same, and must not be replaced by an empty database.
+
+`process::bootstrap` tests the guards, except the third and fourth, which `bootstrap/decision.rs` and its caller hold.
