@@ -1,4 +1,5 @@
-//! Reads the witnessed frames of an open log, from memory or from disk.
+//! Reads the frames of an open log, from memory or from disk. Only [`LogCursor::read_unwitnessed`]
+//! returns frames that the witness does not cover.
 //!
 //! A cursor pins nothing: truncation may remove or recycle a segment during a read. The running
 //! checksum rejects the new contents, and the failure is then reported as truncation. So is a
@@ -107,7 +108,7 @@ impl LogCursor {
         let mut batches = {
             let state = self.log.state.lock();
             self.cut_count = self.check_cuts(&state).ok()?;
-            if state.durable.lsn == lsn {
+            if state.durable.lsn <= lsn {
                 vec![FrameBatch::empty(self.position)]
             } else {
                 (state.cache).find_batches(lsn, max_bytes.min(MAX_COPIED_BYTES))?
@@ -120,8 +121,25 @@ impl LogCursor {
         Some(batch)
     }
 
+    /// As [`read_cached`](Self::read_cached), for synced frames that are not witnessed yet. Returns
+    /// `None` unless the next frame is one of those, in a group that ends at or before `max_lsn`.
+    pub fn read_unwitnessed(&mut self, max_lsn: Lsn, max_bytes: usize) -> Option<FrameBatch> {
+        let lsn = self.position.lsn;
+        let batch = {
+            let state = self.log.state.lock();
+            self.cut_count = self.check_cuts(&state).ok()?;
+            (state.unwitnessed.iter())
+                .find(|batch| batch.get_last().lsn > lsn)
+                .filter(|batch| batch.get_previous().lsn <= lsn && batch.get_last().lsn <= max_lsn)?
+                .clone()
+        };
+        let (batch, _) = (batch.split_after(lsn).1).split_after_first_or_at_length(max_bytes);
+        (self.position, self.reader) = (batch.get_last(), None);
+        Some(batch)
+    }
+
     /// Returns the next witnessed frames: at least one, and otherwise at most `max_bytes`. The
-    /// batch is empty only at the durable position. Frames from the disk are verified.
+    /// batch is empty only at or after the durable position. Frames from the disk are verified.
     pub fn read_batch(&mut self, max_bytes: usize) -> Result<FrameBatch, CursorError> {
         match self.read_cached(max_bytes) {
             Some(batch) => Ok(batch),

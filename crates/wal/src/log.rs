@@ -23,7 +23,7 @@ use crate::segment::{BLOCK_BYTES, Location, Segment, SegmentHeader, align_down, 
 use crate::spare_pool::{Spare, SparePool, SpareSpace};
 use crate::tail_cache::TailCache;
 use crate::witness::WITNESS_FILE_NAME;
-use crate::{DatabaseId, LogCursor, LogOptions, LogPosition, Lsn, Result, SyncedGroup};
+use crate::{DatabaseId, FrameBatch, LogCursor, LogOptions, LogPosition, Lsn, Result, SyncedGroup};
 
 /// Freeing a segment of this length costs the disk more than one further segment switch does.
 const ALWAYS_RECYCLED_BYTES: u64 = 4 << 20;
@@ -51,6 +51,8 @@ pub(crate) struct LogState {
     durable_offset: u64,
     volume: FrameVolume,
     pub cache: TailCache,
+    /// The synced frames after `durable`, oldest first.
+    pub unwitnessed: VecDeque<FrameBatch>,
     /// The LSN at which each [`Log::cut`] since the opening ended the log.
     pub cut_lsns: Vec<Lsn>,
 }
@@ -125,6 +127,7 @@ impl Log {
                 segments: segments.into(),
                 volume: FrameVolume::new(end.position.lsn, verified_bytes),
                 cache: TailCache::new(options.tail_cache_bytes),
+                unwitnessed: VecDeque::new(),
                 cut_lsns: Vec::new(),
             }),
             truncated_segments: Mutex::default(),
@@ -136,6 +139,13 @@ impl Log {
     /// Returns the position of the last witnessed frame.
     pub fn get_durable_position(&self) -> LogPosition {
         self.state.lock().durable
+    }
+
+    /// Returns the position of the last synced frame. Recovery trims it if it is damaged before the
+    /// witness covers it.
+    pub fn get_synced_position(&self) -> LogPosition {
+        let state = self.state.lock();
+        (state.unwitnessed.back()).map_or(state.durable, FrameBatch::get_last)
     }
 
     /// Returns the position before the first retained frame.
@@ -434,12 +444,19 @@ impl Log {
         self.written_bytes.fetch_add(byte_count, Ordering::Relaxed);
     }
 
+    /// Offers `groups`, which must be synced, to [`LogCursor::read_unwitnessed`].
+    pub(crate) fn add_synced_groups(&self, groups: &[SyncedGroup]) {
+        let batches = groups.iter().flat_map(SyncedGroup::get_batches);
+        self.state.lock().unwitnessed.extend(batches.cloned());
+    }
+
     /// Exposes `groups`, which a durable witness must cover.
     pub(crate) fn publish_groups(&self, groups: &[SyncedGroup]) {
         let mut state = self.state.lock();
         for group in groups {
             for batch in group.get_batches() {
                 state.durable = batch.get_last();
+                state.unwitnessed.pop_front();
                 (state.volume).add_frames(batch.get_last().lsn, batch.get_length());
                 state.cache.push(batch.clone());
             }

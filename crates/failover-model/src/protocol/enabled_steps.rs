@@ -58,6 +58,10 @@ impl State {
             {
                 steps.push(Step::CopyDisk { directory });
             }
+            if own.has_unwitnessed_frame {
+                self.list_steps_before_witness(scenario, directory, steps);
+                continue;
+            }
             let own_node = 1 << self.get_node(directory);
             let generation_start = own.term - own.term % TERMS_PER_GENERATION;
             let may_stand = voter_nodes & own_node != 0

@@ -83,7 +83,8 @@ impl State {
 
     pub(super) fn abandon_missing_frames(&mut self, candidate: usize) {
         for index in 0..self.frame_count {
-            if self.frames[index as usize].promise == Promise::Durable
+            let promise = self.frames[index as usize].promise;
+            if matches!(promise, Promise::Durable | Promise::AwaitingWitness)
                 && !self.is_prefix(index, self.directories[candidate].last_frame)
             {
                 self.frames[index as usize].promise = Promise::Abandoned;

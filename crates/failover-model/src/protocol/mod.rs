@@ -14,6 +14,7 @@ mod invariants;
 mod reads;
 mod replication;
 mod transitions;
+mod witnesses;
 
 use crate::scenario::{Change, Scenario};
 
@@ -85,6 +86,8 @@ enum FrameKind {
 enum Promise {
     #[default]
     None,
+    /// Has a quorum, and is acknowledged once the witness of its primary covers it.
+    AwaitingWitness,
     /// Acknowledged, and no later term may lack it.
     Durable,
     /// Acknowledged, and then given up by a forced promotion in which no supporter held it.
@@ -130,6 +133,8 @@ struct Directory {
     primary_term: u8,
     last_frame: u8,
     // Volatile.
+    /// Whether the last frame is synced but not witnessed, so that a restart trims it if it is damaged.
+    has_unwitnessed_frame: bool,
     process: u8,
     role: Role,
     /// Those of a candidate, or the processes that have stored the term of a primary.
@@ -183,6 +188,10 @@ pub enum Step {
         primary: usize,
     },
     AppendData {
+        directory: usize,
+    },
+    /// Covers the last frame with the witness, and acknowledges it if it has a quorum.
+    Witness {
         directory: usize,
     },
     /// Replaces the admitted process of a voter with that of `restarted`.

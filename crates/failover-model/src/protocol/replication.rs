@@ -106,10 +106,11 @@ impl State {
             }
             if self.is_quorum(scenario, membership, self.frames[index].reporters) {
                 let is_promised = !self.is_copied_sole_voter(scenario, primary);
+                let promise = self.get_quorum_promise(scenario, primary, index);
                 let frame = &mut self.frames[index];
                 (frame.has_quorum, frame.reporters) = (true, 0);
                 if is_promised {
-                    frame.promise = Promise::Durable;
+                    frame.promise = promise;
                 }
             }
         }

@@ -13,6 +13,7 @@ impl State {
             Step::Restart { directory } => {
                 self.restart_count += 1;
                 self.step_down(directory);
+                self.trim_unwitnessed_frame(directory);
                 self.directories[directory].process = self.create_process(self.get_node(directory));
             }
             Step::CopyDisk { directory } => {
@@ -104,6 +105,8 @@ impl State {
             }
             Step::AppendData { directory } => {
                 self.data_count += 1;
+                self.directories[directory].has_unwitnessed_frame = scenario.ships_before_witness
+                    && !self.get_membership(directory).current.is_asynchronous;
                 self.append_frame(
                     scenario,
                     directory,
@@ -112,6 +115,7 @@ impl State {
                     0,
                 );
             }
+            Step::Witness { directory } => self.witness_frame(directory),
             Step::BeginAdmission {
                 directory,
                 restarted,

@@ -345,7 +345,9 @@ impl QuorumTracker {
         if !membership.is_synchronous() && progress.pending_lsn.is_none() {
             return;
         }
-        let own_lsn = self.database.get_log().get_durable_position().lsn;
+        // A report can precede the primary's own witness, for which each reply and read also waits.
+        let own_lsn = (self.database.get_early_shipping_lsn())
+            .unwrap_or_else(|| self.database.get_log().get_durable_position().lsn);
         let lsns = self.list_values(progress, own_lsn, |report| {
             Some(report.withheld_lsn.unwrap_or(report.durable_lsn))
         });

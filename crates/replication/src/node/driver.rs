@@ -222,12 +222,11 @@ impl Driver {
             tracing::warn!(%error, "a peer's socket stays on its I/O thread");
         }
         let mut sender = Sender::new(self.state.clone(), self.get_time());
-        let mut durable_lsn: Option<watch::Receiver<_>> = None;
+        // The durable and the synced LSN.
+        let mut log_ends: Option<[watch::Receiver<_>; 2]> = None;
         let mut rounds = self.state.read_barrier.subscribe();
         loop {
-            if let Some(durable_lsn) = &mut durable_lsn {
-                durable_lsn.mark_unchanged();
-            }
+            (log_ends.iter_mut().flatten()).for_each(watch::Receiver::mark_unchanged);
             rounds.mark_unchanged();
             let mut step = sender.poll(self.get_time(), IoMode::CacheOnly);
             if step == SenderStep::AccessDisk {
@@ -242,13 +241,15 @@ impl Driver {
             else {
                 return self.end_session(stream, sender).await;
             };
-            if let (None, Some(database)) = (&durable_lsn, sender.get_database()) {
-                durable_lsn = Some(database.subscribe_durable());
+            if let (None, Some(database)) = (&log_ends, sender.get_database()) {
+                log_ends = Some([database.subscribe_durable(), database.subscribe_synced()]);
                 continue;
             }
+            let ships_early = sender.ships_early();
             let frames = async {
-                match &mut durable_lsn {
-                    Some(durable_lsn) if wakes_on_frames => durable_lsn.changed().await,
+                match log_ends.as_mut().filter(|_| wakes_on_frames) {
+                    Some([_, synced_lsn]) if ships_early => synced_lsn.changed().await,
+                    Some([durable_lsn, _]) => durable_lsn.changed().await,
                     _ => pending().await,
                 }
             };

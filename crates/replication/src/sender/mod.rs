@@ -35,7 +35,8 @@ pub enum SenderStep {
     Wait {
         /// The latest time of the next poll.
         deadline: Duration,
-        /// Whether to poll also when the durable LSN of the node advances.
+        /// Whether to poll also when the durable LSN of the node advances, or its synced LSN if
+        /// [`Sender::ships_early`].
         wakes_on_frames: bool,
     },
     /// Poll again with [`IoMode::Blocking`].
@@ -108,6 +109,11 @@ impl Sender {
             Stage::Streaming(stream) => Some(&stream.source.database),
             _ => None,
         }
+    }
+
+    /// Returns whether the follower gets frames as soon as they are synced.
+    pub(crate) fn ships_early(&self) -> bool {
+        matches!(&self.stage, Stage::Streaming(stream) if stream.ships_early)
     }
 
     /// Returns whether the peer has asked for the connection to stay open after the answer.

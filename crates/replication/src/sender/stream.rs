@@ -1,7 +1,8 @@
 //! Produces the output for an accepted follower, and watches its progress.
 //!
 //! Invariants:
-//! - Frames come from a log cursor, so they are witnessed, verified and in order.
+//! - Frames come from a log cursor, so they are synced, verified and in order. Only a voter of a
+//!   synchronous primary gets them before they are witnessed.
 //! - Output is produced only when the previous output has been sent. A frozen follower therefore
 //!   holds one send's worth of memory, and nothing of the node waits for it.
 
@@ -28,6 +29,8 @@ pub(super) struct Stream {
     pub seed: Option<SeedSource>,
     pub status: FollowerStatus,
     pub barrier: StreamBarrier,
+    /// Whether the last poll could send frames that are not witnessed yet.
+    pub ships_early: bool,
     /// The follower, as it would be a voter.
     voter: Voter,
     cursor: LogCursor,
@@ -75,6 +78,7 @@ impl Stream {
             seed,
             status,
             barrier: StreamBarrier::default(),
+            ships_early: false,
             cursor,
             compressor: FrameCompressor::default(),
             clock_offset,
@@ -251,7 +255,14 @@ impl Stream {
         let mark = node.get_newest_mark(now);
         let quorum_lsn = self.source.database.get_quorum_lsn();
         let durable_lsn = self.source.database.get_log().get_durable_position().lsn;
-        let Some(frames) = self.read_frames(io_mode)? else {
+        // Read first: a follower that loses its vote after this gets no frame from after that change.
+        let early_lsn = self.source.database.get_early_shipping_lsn();
+        // Such a follower must sync at once, so its frames are not delayed either.
+        let awaits_follower =
+            (tracker.as_ref()).is_some_and(|tracker| tracker.awaits_follower(node_id));
+        let early_lsn = early_lsn.filter(|_| awaits_follower);
+        self.ships_early = early_lsn.is_some();
+        let Some(frames) = self.read_frames(io_mode, early_lsn)? else {
             return Ok(SenderStep::AccessDisk);
         };
         if !(frames.is_empty() || may_receive()) {
@@ -264,9 +275,6 @@ impl Stream {
             output.push_message(&Message::Members((*members).clone()));
             self.sent_members_rank = Some(members.rank);
         }
-        // Such a follower must sync at once, so its frames are not delayed either.
-        let awaits_follower =
-            (tracker.as_ref()).is_some_and(|tracker| tracker.awaits_follower(node_id));
         // Under load the quorum LSN travels with the next frames, and needs no message of its own.
         let is_quorum_due =
             quorum_lsn > self.sent_quorum_lsn && now >= self.frames_sent_at + timings.send_interval;
@@ -324,12 +332,21 @@ impl Stream {
         })
     }
 
-    /// Returns the next frames, or `None` if `io_mode` forbids the needed disk read.
-    fn read_frames(&mut self, io_mode: IoMode) -> Result<Option<Vec<FrameBatch>>, Failure> {
+    /// Returns the next frames that are witnessed or at most `early_lsn`, or `None` if `io_mode`
+    /// forbids the needed disk read.
+    fn read_frames(
+        &mut self,
+        io_mode: IoMode,
+        early_lsn: Option<Lsn>,
+    ) -> Result<Option<Vec<FrameBatch>>, Failure> {
         let (mut batches, mut length) = (Vec::new(), 0);
         let max_length = self.compressor.get_send_bytes();
         while length < max_length {
-            let batch = match self.cursor.read_cached(max_length - length) {
+            let max_bytes = max_length - length;
+            // Tried first, because a frame can become witnessed between the two reads.
+            let unwitnessed =
+                early_lsn.and_then(|lsn| self.cursor.read_unwitnessed(lsn, max_bytes));
+            let batch = match unwitnessed.or_else(|| self.cursor.read_cached(max_bytes)) {
                 Some(batch) => batch,
                 // Frames before a damaged one are sent before the damage is reported.
                 None if length > 0 => break,

@@ -6,6 +6,7 @@ mod cloned_primaries;
 mod cluster;
 mod default_redundancy;
 mod directories;
+mod early_shipping;
 mod failover;
 mod follower_set_model;
 mod follower_sets;
