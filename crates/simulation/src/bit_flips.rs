@@ -7,10 +7,13 @@ use std::path::{Path, PathBuf};
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use waybill_engine::LOG_DIRECTORY_NAME;
 use waybill_replication::{NodeState, StageDriver};
+use waybill_wal::LogScanner;
 
 use crate::node::Machine;
 use crate::reads::{ReadFailure, check_whole_view};
+use crate::settings::DATA_DIRECTORY;
 use crate::sweep::create_small_settings;
 use crate::violation::{ensure, violation};
 use crate::world::World;
@@ -63,6 +66,28 @@ fn create_small_directory(seed: u64) -> Result<Cluster> {
 pub(crate) fn check_random_bit_flip(world: &mut World, machine: &Machine) -> Result {
     let (path, bit_index) = choose_bit(world, machine);
     check_bit_flip(world, machine, &path, bit_index)
+}
+
+/// May damage the first frame above the witness of a stopped machine, which recovery then trims.
+/// If the machine was the primary, voters can hold that frame.
+pub(crate) fn damage_unwitnessed_frame(world: &mut World, machine: &Machine) {
+    let directory = Path::new(DATA_DIRECTORY).join(LOG_DIRECTORY_NAME);
+    let file_system = machine.disk.to_shared();
+    let mut scanner = LogScanner::open(&file_system, &directory, machine.progress.durable_lsn + 1)
+        .expect("check_witness has opened the log");
+    let witnessed_lsn = scanner.get_report().witnessed.lsn;
+    while let Ok(Some(scanned)) = scanner.read_frame() {
+        if scanned.frame.lsn > witnessed_lsn {
+            if world.random.random() {
+                let bit_index =
+                    scanned.offset * 8 + world.random.random_range(0..scanned.stored_length * 8);
+                machine.disk.flip_bit(scanned.path, bit_index);
+                let detail = format_args!("node {}, LSN {}", machine.index, scanned.frame.lsn);
+                world.record_event("unwitnessed frames damaged", detail);
+            }
+            return;
+        }
+    }
 }
 
 /// Returns a file of a machine that has a log, and the index of a bit in it.

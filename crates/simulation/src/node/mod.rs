@@ -20,7 +20,7 @@ use waybill_replication::{
 };
 use waybill_vfs::StorageError;
 
-use crate::bit_flips::check_random_bit_flip;
+use crate::bit_flips::{check_random_bit_flip, damage_unwitnessed_frame};
 use crate::model::Model;
 use crate::reads::ReadFailure;
 use crate::settings::DATA_DIRECTORY;
@@ -250,6 +250,8 @@ impl Machine {
             // The model does not know the uncommitted frames that a log may end with.
             if !world.settings.has_failover && world.choose_one_in(8) {
                 check_random_bit_flip(world, self)?;
+            } else if world.settings.has_failover && kind == CrashKind::PowerLoss {
+                damage_unwitnessed_frame(world, self);
             }
         }
         Ok(())
