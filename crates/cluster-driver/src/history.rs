@@ -126,7 +126,9 @@ impl History {
         if let (Ok(_), Some(epoch)) = (node.get_writable(), epochs.last()) {
             tree.record_writable_epoch(tree.indexes_by_id[&epoch.id]);
         }
-        let lsn = database.load_view().get_lsn();
+        // A read waits for the commits that its node has acknowledged.
+        let acknowledged_lsn = database.get_acknowledged_lsn();
+        let lsn = database.load_view().get_lsn().max(acknowledged_lsn);
         if node.get_readable().is_ok()
             && let Some(end) = tree.find_log_end(&epochs, lsn)
         {
@@ -136,7 +138,8 @@ impl History {
             if node.get_writable().is_ok() {
                 tree.record_acknowledgement(now, end);
             }
-            let applied = tree.find_log_end(&epochs, database.get_applied_lsn());
+            let applied =
+                tree.find_log_end(&epochs, database.get_applied_lsn().max(acknowledged_lsn));
             tree.check_lag(now, index, applied.unwrap_or(end), status.lag);
             tree.poll_latest_read(index, node, &epochs, database.get_applied_lsn());
         } else {

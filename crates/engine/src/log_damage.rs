@@ -114,7 +114,7 @@ impl Database {
         self.log.repair_damaged_header(path)?;
         self.log_damage.paths.lock().remove(path);
         tracing::info!(path = %path.display(), "a restart no longer halts at this segment");
-        self.send_completions();
+        self.release_replies();
         Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! Holds frames back from replay until they are committed.
 //!
-//! Only a replayed frame can reach readers, release its reply or be covered by a checkpoint, so
-//! this one gate withholds all three. It is open while replication is asynchronous, except for an
+//! Only a replayed frame can reach readers or be covered by a checkpoint, and replies wait for the
+//! same limit, so this one gate withholds all three. It is open while replication is asynchronous, except for an
 //! epoch frame that has no quorum yet.
 
 use std::collections::VecDeque;

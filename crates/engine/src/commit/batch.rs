@@ -307,6 +307,16 @@ impl CommitBatch {
         position.expect("the row is written") + usize::from(transaction.import.is_some())
     }
 
+    /// Returns whether no outcome can reveal a change of the catalog or the commit of an import.
+    pub(super) fn writes_only_rows(&self) -> bool {
+        self.commits.iter().all(|commit| {
+            matches!(
+                commit.body,
+                Ok(CommitBody::Transaction(Transaction { import: None, .. }))
+            )
+        })
+    }
+
     /// Returns the ids of the imports that the batch publishes.
     pub(super) fn list_imports(&self) -> impl Iterator<Item = u64> {
         self.commits.iter().filter_map(|commit| match &commit.body {

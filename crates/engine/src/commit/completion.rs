@@ -49,10 +49,13 @@ impl OutcomeSender {
     }
 }
 
-/// Outcomes that are withheld until the frame at `lsn` is applied. Errors and duplicates are
+/// Outcomes that are withheld until the frame at `lsn` is committed. Errors and duplicates are
 /// withheld too, because they can rest on a commit that is not durable yet.
 pub(crate) struct Completion {
     pub lsn: Lsn,
+    /// Whether that frame must also be applied, because later writes are bound to the published
+    /// catalog and imports.
+    pub needs_publication: bool,
     pub(super) outcomes: Outcomes,
     pub(super) sender: OutcomeSender,
     /// The sequenced batch, which is only carried back to be freed.
@@ -103,7 +106,8 @@ impl Completion {
     }
 }
 
-/// Resolves to one result per command of a `WriteRequest`, once those are durable and visible.
+/// Resolves to one result per command of a `WriteRequest`, once those are committed. They are
+/// visible once [`Database::get_acknowledged_lsn`](crate::Database::get_acknowledged_lsn) is applied.
 #[derive(Debug)]
 pub struct PendingOutcomes {
     receiver: oneshot::Receiver<Outcomes>,
@@ -144,6 +148,7 @@ mod tests {
             receivers.push(receiver);
             completions.push(Completion {
                 lsn,
+                needs_publication: false,
                 outcomes: vec![Ok(Outcome::Committed(lsn))],
                 sender,
                 batch: None,

@@ -448,6 +448,7 @@ impl OpenImports {
                 .sender;
             completions.push(Completion {
                 lsn: builder.get_last().lsn,
+                needs_publication: false,
                 outcomes,
                 sender,
                 batch: None,

@@ -378,6 +378,8 @@ impl Sequencer {
         };
         completions.push(Completion {
             lsn: self.builder.get_last().lsn,
+            needs_publication: !(sequenced_batch.as_ref())
+                .is_some_and(CommitBatch::writes_only_rows),
             outcomes,
             sender,
             batch: sequenced_batch,

@@ -97,6 +97,7 @@ impl Submission {
         let outcomes = vec![Err(error); self.request.get_outcome_count()];
         Completion {
             lsn: 0,
+            needs_publication: false,
             outcomes,
             sender: self.sender,
             batch: None,

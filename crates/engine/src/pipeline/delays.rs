@@ -46,7 +46,7 @@ impl CommitDelays {
         });
     }
 
-    /// Must follow the publication of the frames through `lsn`, and precede their replies.
+    /// Records that each later read sees the frames through `lsn`. Must precede their replies.
     pub fn record_publication(&mut self, lsn: Lsn, now: Duration) {
         self.detect_delay(now);
         while let Some(step) = self.steps.pop_front_if(|step| step.last_lsn <= lsn) {

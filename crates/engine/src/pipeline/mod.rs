@@ -9,6 +9,7 @@ mod awaited_lsns;
 mod delays;
 mod import;
 mod publish;
+mod replies;
 mod role;
 mod sequence;
 mod witness;
@@ -30,12 +31,13 @@ pub(crate) use self::apply::LOG_OFFSET_TOLERANCE_BYTES;
 use self::delays::CommitDelays;
 pub(crate) use self::delays::MAX_UNREPORTED_DELAY;
 use self::publish::ReplayedSteps;
+use self::replies::ReplyQueue;
 pub(crate) use self::role::Role;
-use crate::commit::{Completion, LoadRequest, PrefetchPins, ReadSetBudget, Sequencer, Submission};
+use crate::commit::{LoadRequest, PrefetchPins, ReadSetBudget, Sequencer, Submission};
 use crate::quorum_gate::QuorumGate;
 use crate::replay::{ImportStager, Replayer};
 use crate::runtime::overlap::OverlapPolicy;
-use crate::{Database, DatabaseOptions, Milestone};
+use crate::{Database, DatabaseOptions};
 
 /// Frames that wait for the log writer.
 pub(crate) struct AppendQueue {
@@ -68,8 +70,7 @@ pub(crate) struct Pipeline {
     committed: Mutex<VecDeque<FrameBatch>>,
     /// The LSNs at which a group that is not witnessed yet can end, in ascending order.
     group_end_lsns: Mutex<VecDeque<Lsn>>,
-    /// By ascending LSN.
-    pub completions: Mutex<VecDeque<Completion>>,
+    pub replies: ReplyQueue,
     pub commit_delays: Mutex<CommitDelays>,
 
     pub prefetch_pins: PrefetchPins,
@@ -119,7 +120,7 @@ impl Pipeline {
             synced: Mutex::default(),
             committed: Mutex::default(),
             group_end_lsns: Mutex::default(),
-            completions: Mutex::default(),
+            replies: ReplyQueue::default(),
             commit_delays: Mutex::default(),
             prefetch_pins: PrefetchPins::default(),
             appended_bytes: AtomicU64::new(0),
@@ -180,6 +181,11 @@ impl Pipeline {
         self.unapplied_bytes.load(SeqCst)
     }
 
+    /// Returns a lower bound of the part of [`Self::get_appended_bytes`] that is applied or discarded.
+    fn get_applied_bytes(&self) -> u64 {
+        (self.get_appended_bytes()).saturating_sub(self.get_unapplied_bytes())
+    }
+
     /// Hands the frames that `gate` releases to the apply stage. Returns whether there were any.
     pub fn release_frames(&self, gate: &mut QuorumGate) -> bool {
         let mut committed = self.committed.lock();
@@ -211,7 +217,7 @@ impl Pipeline {
         self.is_abandoned.store(true, SeqCst);
         self.submissions.lock().clear();
         *self.load_request.lock() = None;
-        self.completions.lock().clear();
+        self.replies.abandon_all();
     }
 }
 
@@ -225,18 +231,5 @@ impl Database {
     pub(crate) fn is_drained(&self) -> bool {
         self.log.get_durable_position() == self.get_appended_position()
             && self.get_applied_lsn() >= self.get_quorum_lsn()
-    }
-
-    pub(crate) fn send_completions(&self) {
-        if self.has_required_log_damage() {
-            return;
-        }
-        let mut queue = self.pipeline.completions.lock();
-        let applied_lsn = self.get_applied_lsn();
-        let count = queue.partition_point(|completion| completion.lsn <= applied_lsn);
-        let completions: Vec<Completion> = queue.drain(..count).collect();
-        (self.trace).record_milestone(Milestone::Released, applied_lsn);
-        drop(queue);
-        Completion::send_all(completions);
     }
 }

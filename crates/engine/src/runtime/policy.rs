@@ -24,6 +24,12 @@ const UNPACED_PRESSURE: f64 = 0.25;
 /// interval, and is zero one interval later.
 const REGULAR_REPLAY_FRACTION: f64 = 0.75;
 
+/// Returns by how many bytes of log the replies may precede replay, which reads on the primary then
+/// wait for. A store `pressure` at which the sequencer slows down may soon stop replay.
+pub fn get_max_reply_lead_bytes(pressure: f64) -> u64 {
+    if pressure < 0.5 { 1 << 20 } else { 0 }
+}
+
 /// Returns the pause after a sequencer step that logged `appended_bytes`. From a store `pressure`
 /// of 0.5, it slows admission, so that writes never hit a full stop. While groups overlap, each step
 /// becomes one, so the pause spaces them by `group_interval`.

@@ -234,6 +234,10 @@ impl Driver {
                 // The runtime may have shut down meanwhile, with its timers. This cancels the task then.
                 tokio::task::yield_now().await;
             }
+            // A report may have committed frames.
+            if let Some(database) = sender.get_database() {
+                database.release_replies();
+            }
             let SenderStep::Wait {
                 deadline,
                 wakes_on_frames,

@@ -94,6 +94,12 @@ impl Node {
         self.driver.state.get_readable()
     }
 
+    /// See [`NodeState::find_unapplied_acknowledgement`].
+    #[inline]
+    pub fn find_unapplied_acknowledgement(&self) -> Option<(Arc<Database>, Lsn)> {
+        self.driver.state.find_unapplied_acknowledgement()
+    }
+
     /// Returns the database if the node accepts commits.
     pub fn get_writable(&self) -> Result<Arc<Database>, Unavailable> {
         self.driver.state.get_writable()

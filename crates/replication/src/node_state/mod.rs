@@ -24,7 +24,7 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::Notify;
 use waybill_engine::{Clock, Database, DiskLevel, LOG_DIRECTORY_NAME, Workers};
 use waybill_vfs::{SharedFileSystem, StorageError};
-use waybill_wal::DatabaseId;
+use waybill_wal::{DatabaseId, Lsn};
 
 use crate::directory::{self, DirectoryLock, OpenedDirectory};
 use crate::failover::{AddressBook, Event};
@@ -176,6 +176,16 @@ impl NodeState {
     /// Returns the database if the node serves reads.
     pub fn get_readable(&self) -> Result<Arc<Database>, Unavailable> {
         self.access.load().readable.clone()
+    }
+
+    /// Returns the database if it serves reads, but has acknowledged a commit that it has not applied
+    /// yet, and the LSN for which a read must then wait.
+    #[inline]
+    pub fn find_unapplied_acknowledgement(&self) -> Option<(Arc<Database>, Lsn)> {
+        let access = self.access.load();
+        let database = access.readable.as_ref().ok()?;
+        let lsn = database.get_acknowledged_lsn();
+        (lsn > 0 && lsn > database.get_applied_lsn()).then(|| (database.clone(), lsn))
     }
 
     /// Returns the database if the node accepts commits.

@@ -247,6 +247,7 @@ impl<'a> Session<'a> {
             Command::Checkpoint => self.take_checkpoint().await?,
             Command::Info => {
                 self.wait_for_writes().await?;
+                self.wait_for_acknowledged_commits().await?;
                 let info = format_info(self.context, self.needs_redis_role_names);
                 self.get_writer().write_bytes(info.as_bytes());
             }

@@ -56,6 +56,7 @@ impl Session<'_> {
     #[inline]
     pub(super) async fn answer_reads(&mut self) -> io::Result<()> {
         if !self.reads.is_empty() {
+            self.wait_for_acknowledged_commits().await?;
             self.answer_first_reads(self.reads.len());
         }
         while !self.reads.is_empty() {
@@ -141,6 +142,7 @@ impl Session<'_> {
     /// Waits for the connection's earlier writes, and returns the database if it serves reads.
     pub(super) async fn get_database(&mut self) -> Result<Arc<Database>, Failure> {
         self.wait_for_confirmed_writes().await?;
+        self.wait_for_acknowledged_commits().await?;
         Ok(self.context.get_readable()?)
     }
 

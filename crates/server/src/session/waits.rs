@@ -1,5 +1,6 @@
 //! Waits that must not outlive their database, or keep memory from other connections.
 
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +15,25 @@ use super::{Failure, Session};
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Session<'_> {
+    /// Waits until the state includes each commit that this node has acknowledged to any connection.
+    /// Must precede each access to the state. It also ends if the node replaces its database.
+    #[inline]
+    pub(super) async fn wait_for_acknowledged_commits(&mut self) -> io::Result<()> {
+        let Some((database, lsn)) = self.context.node.find_unapplied_acknowledgement() else {
+            return Ok(());
+        };
+        // Boxed to keep the future of a read small.
+        Box::pin(async {
+            let mut applied_lsn = database.subscribe_applied();
+            let is_applied = async { drop(applied_lsn.wait_for(|&applied| applied >= lsn).await) };
+            match self.wait_on_database(&database, is_applied).await {
+                Ok(()) | Err(Failure::Request(_)) => Ok(()),
+                Err(Failure::Connection(error)) => Err(error),
+            }
+        })
+        .await
+    }
+
     /// Waits for `future`, which depends on `database`. Fails if that is no longer the node's.
     pub(super) async fn wait_on_database<T>(
         &mut self,

@@ -29,6 +29,8 @@ pub struct Progress {
     /// The epoch id and the LSN of the last durable frame.
     log_end: Option<(u64, Lsn)>,
     applied_lsn: Lsn,
+    /// A read waits until this LSN is applied.
+    acknowledged_lsn: Lsn,
     term: u64,
     /// The highest LSN that a read at this node's address could have reported, on any disk.
     pub served_lsn: Lsn,
@@ -260,6 +262,13 @@ impl Observer {
             WitnessedBeforeExposure,
             "node {index} has applied LSN {applied_lsn} with durable {durable}"
         );
+        let (acknowledged_lsn, quorum_lsn) =
+            (database.get_acknowledged_lsn(), database.get_quorum_lsn());
+        ensure!(
+            acknowledged_lsn <= quorum_lsn,
+            WitnessedBeforeExposure,
+            "node {index} has acknowledged LSN {acknowledged_lsn} with quorum LSN {quorum_lsn}"
+        );
         let expected_lsn = model.get_entry(applied_lsn).map(|entry| entry.commit_lsn);
         ensure!(
             expected_lsn == Some(view_lsn),
@@ -274,12 +283,19 @@ impl Observer {
         let epochs = database.get_epochs();
         let epoch = epochs.iter().rfind(|epoch| epoch.first_lsn <= durable.lsn);
         *progress = Progress {
-            durable_lsn: progress.durable_lsn.max(applied_lsn),
+            durable_lsn: progress.durable_lsn.max(applied_lsn).max(acknowledged_lsn),
+            acknowledged_lsn,
             log_end: epoch.map(|epoch| (epoch.id, durable.lsn)),
             applied_lsn,
             ..*progress
         };
         progress.require_committed_frames(model);
+        if acknowledged_lsn > applied_lsn {
+            world
+                .report
+                .counters
+                .add("steps with replies before replay", 1);
+        }
         world.record_value(appended.checksum ^ applied_lsn);
         Ok(())
     }
@@ -360,7 +376,7 @@ impl Observer {
             .model
             .get_acknowledged_lsn(world.get_time().saturating_sub(status.lag));
         ensure!(
-            applied_lsn >= required_lsn,
+            applied_lsn.max(progress.acknowledged_lsn) >= required_lsn,
             Freshness,
             "node {index} reports a lag of {:?} at LSN {applied_lsn}, but LSN {required_lsn} was acknowledged earlier",
             status.lag
