@@ -11,7 +11,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::sleep;
-use waybill_engine::{Clock, Database};
+use waybill_engine::{Clock, Database, ThreadClass};
 use waybill_net::move_to_current_runtime;
 use waybill_store::IoMode;
 
@@ -55,6 +55,8 @@ impl Driver {
             if let Err(error) = self.state.recover() {
                 return Some(error);
             }
+            // On a voter, each commit passes this thread twice.
+            ThreadClass::Pipeline.apply();
             tokio::select! {
                 error = self.run_supervisor() => Some(error),
                 () = self.wait_for_shutdown(shutdown_request) => None,

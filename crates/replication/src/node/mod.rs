@@ -16,7 +16,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Notify, watch};
-use waybill_engine::{Clock, Database, SystemClock};
+use waybill_engine::{Clock, Database, SystemClock, ThreadClass};
 use waybill_vfs::SharedFileSystem;
 use waybill_wal::Lsn;
 
@@ -59,10 +59,12 @@ impl Node {
         let sender_runtime = Builder::new_multi_thread()
             .worker_threads(SENDER_THREAD_COUNT)
             .thread_name("log-sender")
+            .on_thread_start(|| ThreadClass::Pipeline.apply())
             .enable_all()
             .build()?;
         let supervisor_runtime = Builder::new_current_thread()
             .thread_name("seed")
+            .on_thread_start(|| ThreadClass::Background(0).apply())
             .enable_all()
             .build()?;
         let (failure_sender, failure) = watch::channel(None);
