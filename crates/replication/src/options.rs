@@ -42,6 +42,9 @@ pub struct NodeOptions {
 pub struct ReplicationTimings {
     /// The minimum time between two sends to a follower that has no backlog.
     pub send_interval: Duration,
+    /// The same for a voter without which the last commit has had its quorum. It syncs once per
+    /// send, and a commit waits this much longer when another voter stalls.
+    pub standby_send_interval: Duration,
     /// The maximum time between two heartbeats, and the usual time between two reports of a follower.
     pub heartbeat_interval: Duration,
     /// The time between two connection attempts of a follower.
@@ -80,6 +83,7 @@ impl Default for ReplicationTimings {
     fn default() -> Self {
         Self {
             send_interval: Duration::from_millis(2),
+            standby_send_interval: Duration::from_millis(4),
             heartbeat_interval: Duration::from_millis(50),
             reconnect_interval: Duration::from_millis(50),
             fallback_delay: Duration::from_millis(200),

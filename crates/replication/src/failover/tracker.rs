@@ -37,6 +37,10 @@ struct Progress {
     answers: BTreeMap<NodeId, (Participant, Timestamp)>,
     /// The epoch frame or the last frame that has changed the quorums, until it has a quorum.
     pending_lsn: Option<Lsn>,
+    /// The last LSN that the reports have committed.
+    commit_lsn: Lsn,
+    /// The followers that had not reported `commit_lsn` when it was reached.
+    outpaced_ids: Vec<NodeId>,
     /// Whether a quorum knows of this term, so that further frames may follow the epoch frame.
     may_append: bool,
     /// The voters that have stored the members of this term, until `may_append` is set.
@@ -85,6 +89,8 @@ impl QuorumTracker {
             confirmed_at: None,
             answers: BTreeMap::new(),
             pending_lsn: Some(first_lsn),
+            commit_lsn: 0,
+            outpaced_ids: Vec::new(),
             may_append: false,
             informed_voters: BTreeMap::new(),
             unannounced: BTreeMap::new(),
@@ -316,6 +322,11 @@ impl QuorumTracker {
         is_awaited.unwrap_or(false)
     }
 
+    /// Returns whether the last commit has had its quorum without `node_id`.
+    pub fn is_outpaced(&self, node_id: NodeId) -> bool {
+        self.with_progress(|progress| progress.outpaced_ids.contains(&node_id)) == Some(true)
+    }
+
     /// Returns whether a quorum can include `node_id`.
     pub fn has_vote(&self, node_id: NodeId) -> bool {
         (self.with_progress(|progress| progress.logged.membership.has_vote(node_id))) == Some(true)
@@ -376,6 +387,7 @@ impl QuorumTracker {
             && lsn >= self.first_lsn
         {
             self.database.advance_quorum_lsn(lsn);
+            progress.record_commit(lsn);
         }
         // Otherwise ordinary writes would use up the reserve that a remedy needs to commit.
         let disks = self.list_values(progress, true, |report| Some(!report.is_disk_low));
@@ -414,6 +426,16 @@ impl Progress {
 
     fn is_announced(&self, node_id: NodeId) -> bool {
         self.list_announced().any(|peer| peer.node_id == node_id)
+    }
+
+    fn record_commit(&mut self, lsn: Lsn) {
+        if lsn > self.commit_lsn {
+            self.commit_lsn = lsn;
+            let outpaced =
+                (self.followers.values()).filter(|follower| follower.report.durable_lsn < lsn);
+            self.outpaced_ids.clear();
+            (self.outpaced_ids).extend(outpaced.map(|follower| follower.voter.peer.node_id));
+        }
     }
 
     /// Returns whether this is new, and still matters.

@@ -225,7 +225,9 @@ impl Stream {
         if !self.barrier.messages.is_empty() {
             (self.next_send_at, self.next_heartbeat_at) = (now, now);
         }
-        if now < self.next_send_at && !has_chunks {
+        let is_outpaced = || (tracker.as_ref()).is_some_and(|tracker| tracker.is_outpaced(node_id));
+        // A voter that the commits need again gets its frames at once.
+        if now < self.next_send_at && !has_chunks && (!self.ships_early || is_outpaced()) {
             return Ok(SenderStep::Wait {
                 deadline: self.next_send_at,
                 wakes_on_frames: false,
@@ -307,7 +309,11 @@ impl Stream {
             }
             self.compressor.push_frames(frames, output);
             self.frames_sent_at = now;
-            self.next_send_at = if has_backlog || awaits_follower {
+            self.next_send_at = if has_backlog {
+                now
+            } else if self.ships_early {
+                now + timings.standby_send_interval
+            } else if awaits_follower {
                 now
             } else {
                 now + timings.send_interval
