@@ -18,6 +18,7 @@ mod operations;
 mod patches;
 mod reconciliation;
 mod recovery;
+mod replies;
 mod returns;
 mod schema_versions;
 mod scrub;

@@ -5,7 +5,8 @@ use waybill_client::{Client, Row, Transaction};
 
 use crate::failover::{NO_ELECTION, start_cluster, wait_for_primary};
 use crate::harness::{
-    ASYNCHRONOUS, Disk, Node, Proxy, assert_contains, build_command, run_command, wait_until,
+    ASYNCHRONOUS, Disk, Node, Proxy, assert_contains, build_command, generate_puts, run_command,
+    wait_until,
 };
 
 const READ: &str = "READ LATEST TIMEOUT 100000 GET t a";
@@ -34,6 +35,34 @@ fn latest_read_has_each_acknowledged_commit_on_every_node() {
                     assert_contains(&reader.receive(), &format!("[a {lsn} [n {value}]]"));
                 }
             }
+        }
+    }
+}
+
+#[test]
+fn primary_shows_each_acknowledged_commit_to_every_connection() {
+    let primary = Node::create_primary(NO_ELECTION);
+    let _followers = [(); 2].map(|()| create_follower(&primary.address, NO_ELECTION));
+    primary.wait_for_info("sync_followers", "1");
+    let (mut writer, mut reader) = (primary.connect(), primary.connect());
+    // The replay of this many rows lasts longer than the reply and the next request.
+    let commit = format!("COMMIT - {} INCR t a n 1", generate_puts("row", 2000));
+    for value in 1..=100 {
+        let lsn = writer.execute_for_number(&commit);
+        let connection = if value % 2 == 0 {
+            &mut writer
+        } else {
+            &mut reader
+        };
+        match value / 2 % 5 {
+            0 => assert_contains(&connection.execute("READ GET t a"), &format!("[n {value}]")),
+            1 => assert_contains(
+                &connection.execute("READ MAXLAG 100000 GET t a"),
+                &format!("[n {value}]"),
+            ),
+            2 => assert_contains(&connection.execute("SNAPSHOT.OPEN"), &format!("[{lsn} ")),
+            3 => assert_contains(&connection.execute("DIGEST"), &format!("[{lsn} ")),
+            _ => assert!(connection.get_info_number("applied_lsn") >= lsn),
         }
     }
 }
