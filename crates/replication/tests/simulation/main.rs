@@ -24,6 +24,7 @@ mod restarted_voters;
 mod scheduler;
 mod seeding;
 mod stalled_disks;
+mod standby_voters;
 mod streaming;
 #[path = "../support/mod.rs"]
 mod support;
