@@ -61,7 +61,7 @@ fn primary_shows_each_acknowledged_commit_to_every_connection() {
                 &format!("[n {value}]"),
             ),
             2 => assert_contains(&connection.execute("SNAPSHOT.OPEN"), &format!("[{lsn} ")),
-            3 => assert_contains(&connection.execute("DIGEST"), &format!("[{lsn} ")),
+            3 => assert_contains(&connection.execute("DB.DIGEST"), &format!("[{lsn} ")),
             _ => assert!(connection.get_info_number("applied_lsn") >= lsn),
         }
     }
