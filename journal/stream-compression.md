@@ -78,3 +78,5 @@ on a link capped at 60 MB/s, 150,000 commits/s for 13 s, alternating, two runs e
 
 The stream carries the log's own [packed frames](frame-packing.md#zstandard-for-a-whole-group-packed-once-61fa65b), at no cost per follower. The rules above now decide only whether a sender
 packs what the log has left plain.
+
+A sender's limit of 128 KiB, and its packing for one follower alone, [let followers fall behind an overloaded primary](bug-stalled-followers.md). Both are gone.

@@ -166,6 +166,12 @@ impl FrameBatch {
         self.get_length() + lengths.sum::<usize>()
     }
 
+    /// Returns the length of the frames that no packed frame holds.
+    pub(crate) fn count_plain_bytes(&self) -> usize {
+        let lengths = self.packed_frames.iter().map(|packed| packed.offsets.len());
+        self.get_length() - lengths.sum::<usize>()
+    }
+
     /// Returns the position before the first frame.
     pub fn get_previous(&self) -> LogPosition {
         self.previous

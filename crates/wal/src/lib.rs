@@ -36,6 +36,7 @@ mod scrubber;
 mod segment;
 mod spare_pool;
 mod tail_cache;
+mod tail_packing;
 mod tail_verdict;
 mod witness;
 mod writer;

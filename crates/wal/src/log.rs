@@ -22,6 +22,7 @@ use crate::reader::SegmentReader;
 use crate::segment::{BLOCK_BYTES, Location, Segment, SegmentHeader, align_down, align_up};
 use crate::spare_pool::{Spare, SparePool, SpareSpace};
 use crate::tail_cache::TailCache;
+use crate::tail_packing::TailPacker;
 use crate::witness::WITNESS_FILE_NAME;
 use crate::{DatabaseId, FrameBatch, LogCursor, LogOptions, LogPosition, Lsn, Result, SyncedGroup};
 
@@ -38,6 +39,8 @@ pub struct Log {
     pub(crate) state: Mutex<LogState>,
     /// Truncated segments whose files may still exist. Held throughout a truncation.
     pub(crate) truncated_segments: Mutex<VecDeque<Arc<Segment>>>,
+    /// Locked before `state`.
+    pub(crate) tail_packer: Mutex<TailPacker>,
     spares: SparePool,
     written_bytes: AtomicU64,
 }
@@ -131,6 +134,7 @@ impl Log {
                 cut_lsns: Vec::new(),
             }),
             truncated_segments: Mutex::default(),
+            tail_packer: Mutex::default(),
             spares,
             written_bytes: AtomicU64::new(0),
         }

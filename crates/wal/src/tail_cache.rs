@@ -64,6 +64,30 @@ impl TailCache {
         Some(batches)
     }
 
+    /// Returns the batches that hold the next `max_bytes` after `lsn`, or none unless those are cached.
+    pub fn list_batches(&self, lsn: Lsn, max_bytes: usize) -> Vec<FrameBatch> {
+        let mut total_bytes = 0;
+        let batches = self.iterate_after(lsn).into_iter().flatten();
+        let needed = batches.take_while(|batch| {
+            total_bytes += batch.get_length();
+            total_bytes - batch.get_length() < max_bytes
+        });
+        needed.cloned().collect()
+    }
+
+    /// Replaces the batch that has the same frames, if it is still cached. The next push evicts
+    /// what this adds.
+    pub fn replace_batch(&mut self, batch: FrameBatch) {
+        let get_range = |batch: &FrameBatch| (batch.get_previous(), batch.get_last());
+        let index = (self.batches).partition_point(|old| old.get_last().lsn < batch.get_last().lsn);
+        if let Some(old) = self.batches.get_mut(index)
+            && get_range(old) == get_range(&batch)
+        {
+            self.used_bytes = self.used_bytes - old.get_memory_bytes() + batch.get_memory_bytes();
+            *old = batch;
+        }
+    }
+
     fn iterate_after(&self, lsn: Lsn) -> Option<impl Iterator<Item = &FrameBatch>> {
         let index = self
             .batches

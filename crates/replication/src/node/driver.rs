@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use tokio::runtime::Runtime;
 use tokio::sync::{Notify, Semaphore, watch};
-use tokio::task::{JoinSet, block_in_place};
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 use waybill_engine::{Clock, Database, ThreadClass};
 use waybill_net::move_to_current_runtime;
 use waybill_store::IoMode;
 
+use super::backlog::send_backlog;
 use super::exit_watch::{MAX_EXIT_WATCH_COUNT, serve_exit_watch, watch_primary};
 use super::spare_connections::SpareConnections;
 use crate::transport::{call_peer, close_connection, transfer_bytes};
@@ -232,9 +233,14 @@ impl Driver {
             rounds.mark_unchanged();
             let mut step = sender.poll(self.get_time(), IoMode::CacheOnly);
             if step == SenderStep::AccessDisk {
-                step = block_in_place(|| sender.poll(self.get_time(), IoMode::Blocking));
-                // The runtime may have shut down meanwhile, with its timers. This cancels the task then.
-                tokio::task::yield_now().await;
+                let clock = self.clock.clone();
+                let task = spawn_blocking(move || {
+                    let step = send_backlog(&mut sender, &mut *stream, &*clock);
+                    (sender, stream, step)
+                });
+                // The runtime has shut down, or the panic has been reported.
+                let Ok(result) = task.await else { return };
+                (sender, stream, step) = result;
             }
             // A report may have committed frames.
             if let Some(database) = sender.get_database() {

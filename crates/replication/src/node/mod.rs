@@ -4,6 +4,7 @@
 //! It may block on the disk. The [`Sender`](crate::Sender)s run on a small pool of their own, so
 //! that neither clients nor the supervisor delay a heartbeat.
 
+mod backlog;
 mod driver;
 mod exit_watch;
 mod spare_connections;

@@ -1,13 +1,15 @@
 //! Packs the frames that the log has left plain, while the link to a follower is its bottleneck.
 //!
 //! Compression costs the upstream more CPU than everything else that it does for a follower, so it
-//! stays off on a fast link, and for a follower that is itself too slow. See
-//! `journal/stream-compression.md`.
+//! stays off on a fast link, and for a follower that is itself too slow. An overloaded upstream
+//! makes all its links slow and leaves large groups plain, so those are packed once for all
+//! followers. See `journal/stream-compression.md`.
 
 use std::time::Duration;
 
 use bytes::Buf;
-use waybill_wal::{FrameBatch, Packer};
+use waybill_store::IoMode;
+use waybill_wal::{FrameBatch, Log, Lsn, Packer};
 
 use crate::protocol::{Message, OutputQueue};
 
@@ -20,9 +22,8 @@ const MAX_LINK_BYTES_PER_SECOND: f64 = 50e6;
 const MIN_OVERLOAD_BACKLOG_BYTES: u64 = 24 << 20;
 /// A thread compresses about 170 MB/s, so a faster link gains nothing even then.
 const MAX_OVERLOADED_LINK_BYTES_PER_SECOND: f64 = 100e6;
-/// The frame bytes of one send. Compressing more would delay the other followers of the thread.
-const MAX_COMPRESSED_SEND_BYTES: usize = 128 << 10;
-const MAX_PLAIN_SEND_BYTES: usize = 1 << 20;
+/// Packing more on a thread that serves other followers too would delay them by over 0.1 ms.
+const MAX_INLINE_PACKING_BYTES: usize = 32 << 10;
 /// Compression usually ends the congestion that started it, which would recur at once without it.
 const HOLD_TIME: Duration = Duration::from_secs(120);
 
@@ -49,11 +50,16 @@ impl FrameCompressor {
         self.active.is_some()
     }
 
-    /// Returns the length of the frames that one [`Self::push_frames`] should take.
-    pub fn get_send_bytes(&self) -> usize {
-        match self.is_active() {
-            true => MAX_COMPRESSED_SEND_BYTES,
-            false => MAX_PLAIN_SEND_BYTES,
+    /// Has `log` pack the `max_bytes` after `lsn` if compression is on. Returns `false` if that
+    /// takes too long for `io_mode`.
+    pub fn prepare_frames(&self, log: &Log, lsn: Lsn, max_bytes: usize, io_mode: IoMode) -> bool {
+        match io_mode {
+            _ if !self.is_active() => true,
+            IoMode::CacheOnly => log.count_plain_bytes(lsn, max_bytes) <= MAX_INLINE_PACKING_BYTES,
+            _ => {
+                log.pack_cached_frames(lsn, max_bytes);
+                true
+            }
         }
     }
 
@@ -105,11 +111,20 @@ impl FrameCompressor {
     }
 
     /// Queues `batches` with their packed frames, and packs the others if compression is on.
-    pub fn push_frames(&mut self, batches: Vec<FrameBatch>, output: &mut OutputQueue) {
+    pub fn push_frames(
+        &mut self,
+        batches: Vec<FrameBatch>,
+        io_mode: IoMode,
+        output: &mut OutputQueue,
+    ) {
         let mut parts = Vec::new();
+        let mut budget_bytes = match io_mode {
+            IoMode::CacheOnly => MAX_INLINE_PACKING_BYTES,
+            _ => usize::MAX,
+        };
         for mut batch in batches {
             if let Some((packer, _)) = &mut self.active {
-                packer.pack_batch(&mut batch, 0, usize::MAX);
+                budget_bytes = packer.pack_batch(&mut batch, 0, budget_bytes);
             }
             parts.extend(batch.list_packed_bytes());
         }
@@ -181,7 +196,11 @@ mod tests {
         let batch = builder.take_batch();
         for (bytes_per_second, lengths) in [(1e6, 0..100), (100e6, 1424..1425)] {
             let (mut output, mut input) = (OutputQueue::default(), Channel::for_follower().input);
-            observe_backlog(bytes_per_second).push_frames(vec![batch.clone()], &mut output);
+            observe_backlog(bytes_per_second).push_frames(
+                vec![batch.clone()],
+                IoMode::CacheOnly,
+                &mut output,
+            );
             input.push_bytes(&output.copy_to_bytes(output.remaining()));
             let (message, attachment) = input.decode_message().unwrap().unwrap();
             assert!(message == Message::Frames && lengths.contains(&attachment.len()));

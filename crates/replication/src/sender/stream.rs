@@ -24,6 +24,9 @@ use crate::seed::SeedSource;
 use crate::status::STALL_THRESHOLD;
 use crate::{FollowerStatus, NodeState, Peer, StreamState};
 
+/// The frame bytes of one send.
+const MAX_SEND_BYTES: usize = 1 << 20;
+
 pub(super) struct Stream {
     pub source: Source,
     pub seed: Option<SeedSource>,
@@ -307,7 +310,7 @@ impl Stream {
             if awaits_follower {
                 (self.source.database.trace).record_batches(Milestone::Shipped, &frames);
             }
-            self.compressor.push_frames(frames, output);
+            self.compressor.push_frames(frames, io_mode, output);
             self.frames_sent_at = now;
             self.next_send_at = if has_backlog {
                 now
@@ -346,7 +349,14 @@ impl Stream {
         early_lsn: Option<Lsn>,
     ) -> Result<Option<Vec<FrameBatch>>, Failure> {
         let (mut batches, mut length) = (Vec::new(), 0);
-        let max_length = self.compressor.get_send_bytes();
+        let (log, lsn) = (
+            self.source.database.get_log(),
+            self.cursor.get_position().lsn,
+        );
+        let max_length = MAX_SEND_BYTES;
+        if !(self.compressor).prepare_frames(log, lsn, max_length, io_mode) {
+            return Ok(None);
+        }
         while length < max_length {
             let max_bytes = max_length - length;
             // Tried first, because a frame can become witnessed between the two reads.

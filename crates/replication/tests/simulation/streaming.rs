@@ -287,3 +287,32 @@ fn lag_omits_a_pause_that_stops_all_clocks() {
     cluster.machines[follower].is_frozen = false;
     cluster.wait_for_convergence(follower);
 }
+
+/// A tick is one turn of the sender, which is as rare on an upstream that is short of CPU time.
+#[test]
+fn compressed_stream_catches_up_in_as_few_turns_as_a_plain_one() {
+    let mut cluster = Cluster::new();
+    let options = &mut cluster.machines[PRIMARY].options.database;
+    (options.log_retention_bytes, options.log.segment_size_bytes) = (1 << 30, 4 << 20);
+    cluster.restart_node(PRIMARY, None);
+    cluster.wait_for_state(PRIMARY, State::Serving);
+    let follower = cluster.add_follower(PRIMARY);
+    let measure_catch_up = |cluster: &mut Cluster, bytes_per_tick| {
+        cluster.machines[follower].link.bytes_per_tick = Some(bytes_per_tick);
+        cluster.commit_rows("row", 1000, 10_000);
+        cluster.run_for(Duration::from_millis(1500));
+        let is_compressed = cluster.get_status(PRIMARY).followers[0].is_compressed;
+        cluster.machines[follower].link.bytes_per_tick = None;
+        (is_compressed, cluster.wait_for_convergence(follower))
+    };
+    // A follower that reads nothing starts no compression.
+    let (is_compressed, plain_duration) = measure_catch_up(&mut cluster, 0);
+    assert!(!is_compressed);
+    let (is_compressed, duration) = measure_catch_up(&mut cluster, 1000);
+    assert!(is_compressed);
+    assert!(
+        duration < 2 * plain_duration,
+        "{duration:?}, {plain_duration:?}"
+    );
+    assert_eq!(cluster.get_status(follower).reseed_count, 0);
+}

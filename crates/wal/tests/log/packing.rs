@@ -84,6 +84,35 @@ fn packed_frames_reach_another_log_unchanged_from_memory_or_disk() -> Result {
 }
 
 #[test]
+fn cursors_share_the_packing_of_what_the_writer_has_left_plain() -> Result {
+    let options = LogOptions {
+        tail_cache_bytes: 4 << 20,
+        ..OPTIONS
+    };
+    let (_, mut test_log) = TestLog::create_with(0, &options);
+    let batch = build_similar_frames(get_origin(), 5000);
+    let group = test_log.write_batch(batch.clone())?;
+    test_log.opened.witness.record(&[group])?;
+    let log = &test_log.opened.log;
+    assert!(log.count_plain_bytes(0, usize::MAX) > batch.get_length() / 2);
+
+    let [first_parts, second_parts] = [(); 2].map(|()| {
+        log.pack_cached_frames(0, usize::MAX);
+        let mut cursor = log.open_cursor(0).unwrap().unwrap();
+        cursor.read_batch(usize::MAX).unwrap().list_packed_bytes()
+    });
+    assert_eq!(log.count_plain_bytes(0, usize::MAX), 0);
+    assert!((first_parts.iter().zip(&second_parts)).all(|(a, b)| a.as_ptr() == b.as_ptr()));
+    let sent_bytes = first_parts.concat();
+    assert!(sent_bytes.len() < batch.get_length() / 2);
+    assert_eq!(
+        FrameBatch::verify(get_origin(), sent_bytes.into()),
+        Ok(batch)
+    );
+    Ok(())
+}
+
+#[test]
 fn packed_frame_follows_only_its_own_predecessor() {
     let mut batch = build_similar_frames(get_origin(), 10);
     Packer::default().pack_batch(&mut batch, 0, usize::MAX);
