@@ -20,6 +20,7 @@
 #   FOLLOWER_SYNC_DELAY_US  is added to each sync of a follower
 #   LOG_DIRECTORY   keeps the log of each node, as INDEX.log
 #   LOSE_PRIMARY_AFTER  seconds into the measurement at which to kill the primary and delete its directory
+#   LOSE_PRIMARY_SIGNAL the signal for that (default: KILL). STOP freezes the primary
 #   NODE_MEMORY     a cgroup limit for each node, page cache included, such as 1300M; needs root
 #   CGROUP_PARENT   holds those cgroups (default: this process's memory cgroup of version 1)
 set -euo pipefail
@@ -89,7 +90,7 @@ watch_generator() {
         [[ -v VERDICT && $line =~ ^(created|measuring) ]] || echo "$line" >&2
         if [[ -n ${LOSE_PRIMARY_AFTER:-} && $line == measuring* ]]; then
             sleep "$LOSE_PRIMARY_AFTER"
-            kill -KILL "${pids[0]}" && rm -rf "$directory/0" && echo 'lost the primary'
+            kill "-${LOSE_PRIMARY_SIGNAL:-KILL}" "${pids[0]}" && rm -rf "$directory/0" && echo 'lost the primary'
         fi
     done
 }
