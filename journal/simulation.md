@@ -134,8 +134,8 @@ All checks then apply as before: the history only grows, and all nodes converge 
 The operator reads the reply to each declaration. It repeats one only to a node that has answered with an error or has restarted, and to none while the
 process that has committed it runs. The exception is a declared id that runs again from a snapshot: it can be enrolled and lost anew.
 An independent reader (a model) found that an earlier version repeated every 3 s, so a cluster that ignored an accepted declaration could pass.
-Another found that no wait was asserted for an id that had ever been declared. Now only a declaration that a running process has accepted or not answered
-suspends the assertion. A refused or forgotten one does not (`wait_is_asserted_after_a_refused_or_forgotten_declaration`).
+Another found that no wait was asserted for an id that had ever been declared. Now only a declaration that a node has accepted or not answered
+suspends the assertion. A refused one does not (`wait_is_asserted_after_a_refused_declaration`).
 Repetitions are limited to 10 per 100 seeds, and all forced promotions together to 5, or to 20 with rollbacks. The limits apply to the seeds of `tests/seeds.rs`.
 
 The earlier protocol needed a history of the voters here, and an exemption for a change that may have settled. Both are gone with it.
@@ -174,12 +174,22 @@ Fresh seeds, mostly of `transitions` and `old-disks`, with their own k and with 
 
 Of 3,000 random histories at 1c5acbc, four failed. One was a loop of elections after a declared voter had returned (`declared_voter_that_returns_and_votes_causes_no_further_elections`), two were errors of the test, and one is the last case below.
 
-**Open.** These fail without a known defect of the product. The seeds are historical.
+Ten seeds stayed unexplained for a while. Their numbers are historical.
 
-- The operator's removal of a surplus voter does not count as an active declaration, so the wait seems to end by itself (`old-disks --sync-followers 0`, 5400014146).
-- After a declaration, a forced promotion retries by itself, which `RepeatedOverride` forbids (`transitions` 40464).
-- The operator never changes `--follow`. That is the step for a copy that knows no address (`transitions` 40145), and for a primary whose spare followers are all behind a relay (`old-disks --sync-followers 2`, 5200016303).
-- Random history `Clone` 10306 was [a defect of the product](bug-forced-promotion-prefers-empty-term.md).
+| Seeds | Cause | Fix |
+|---|---|---|
+| `random` 7100000166, 7100000256, 7100000997: `FollowerPrefix` just after `--lost` | The oracle. The primary had stepped down to force a term, and synced its own last frame as a follower | Without failover, node 0 extends the model in either role |
+| `failover` 7100000969: a wait for `previous_address` | The product. The winner of a switchover crashed before its epoch frame, and took its predecessor, which ran and voted at the logged address, for its original | A supporter at that address ends the wait |
+| `old-disks --sync-followers 2` 5200016303, and later `failover` 41 and 157: too few voters, beside followers of a relay | The product waited for ever, with idle candidates | A cascaded follower without `--no-vote` moves to the primary while there are at most k voters |
+| `old-disks --sync-followers 0` 5400014146: a wait seemed to end by itself | The operator's removal of a surplus voter bypassed its record of declarations | It uses that record |
+| `transitions` 40145: a copy that knows no address | The operator lacked the documented step | It gives such a copy `--follow` |
+| `transitions --sync-followers 2` 54085 | The operator forced the promotion of a node with `--no-vote`, and kept that flag | It removes the flag |
+| `transitions` 40464: a forced promotion retried by itself after a declaration | Not reproduced since | |
+| Random history `Clone` 10306 | [The product](bug-forced-promotion-prefers-empty-term.md) | |
+
+**Why k = 0 needs a forced promotion after 19 of 100 runs with old disks.** Each is a primary that is rolled back to before its last election. In one history its disk was rolled back in place. In the other, the current disk exists and
+holds commits that no follower has, and an old image was started at the same address by mistake. The running nodes have the same disks and answers in both, and to go on loses acknowledged commits in the second, which 0.2.0 did.
+So the wait stays. The test of the seeds allows more than 5 forced promotions per 100 only as far as there were such rollbacks.
 
 ## Planted bugs
 

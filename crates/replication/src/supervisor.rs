@@ -102,6 +102,7 @@ impl Supervisor {
             self.next_file_check_at = now + FILE_CHECK_INTERVAL;
             self.context.node.restore_deleted_node_file();
             self.context.node.enter_log_term();
+            self.context.store_lost_ids();
         }
         if let Some(call) = self.context.survey.take_call() {
             return Ok(SupervisorStep::StartCall(call));

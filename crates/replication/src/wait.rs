@@ -87,6 +87,18 @@ impl WaitStatus {
             message: message.into(),
         }
     }
+
+    /// Returns the wait for `voters`, which run but sync nothing. `subject` says what waits. Another
+    /// follower is no remedy, because a change of the voters needs the same quorum.
+    pub(crate) fn for_stalled_voters(subject: &str, voters: Vec<Peer>) -> Self {
+        let message = format!(
+            "{subject} for more voters, as {} cannot append; correct the fault that `health` \
+             reports there, or start the absent voters; or stop that node permanently{}",
+            join_addresses(&voters),
+            format_loss_advice(&voters)
+        );
+        Self::for_nodes(WaitReason::StalledVoters, voters, message)
+    }
 }
 
 pub(crate) fn join_addresses(peers: &[Peer]) -> String {

@@ -91,6 +91,7 @@ impl Cluster {
             );
             if self.world.settings.has_failover && self.world.choose_one_in(100) {
                 self.add_missing_voters();
+                self.redirect_isolated_copy()?;
             }
             self.run_steps(POLL_INTERVAL_STEPS)?;
         }

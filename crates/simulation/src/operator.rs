@@ -8,6 +8,7 @@ use std::time::Duration;
 use rand::Rng;
 use waybill_engine::{Membership, Peer};
 use waybill_faultfs::FaultFileSystem;
+use waybill_replication::protocol::MemberState;
 use waybill_replication::{AdminCommand, NodeStatus, PromoteOptions, Role, State};
 
 use crate::node::Machine;
@@ -50,6 +51,36 @@ impl Cluster {
         }
     }
 
+    /// Gives `--follow` to a copy of the first primary that knows no other node, and that the
+    /// present primary has no reason to call.
+    pub(crate) fn redirect_isolated_copy(&mut self) -> Result {
+        let upstreams = &self.world.settings.upstreams;
+        let (Some(index), Some(primary_index), Some(membership)) = (
+            upstreams.iter().position(Option::is_none),
+            self.find_primary(),
+            self.get_primary_membership(),
+        ) else {
+            return Ok(());
+        };
+        let is_isolated = |state: MemberState| {
+            let former = (membership.former_voters.iter())
+                .filter(|peer| !membership.removed_ids.contains(&peer.node_id));
+            let mut called = membership.list_members().chain(former);
+            state.is_copy
+                && state.members.peers.iter().all(|peer| *peer == state.peer)
+                && called.all(|peer| peer.address != state.peer.address)
+        };
+        if self.machines[index]
+            .describe_member()
+            .is_some_and(is_isolated)
+        {
+            self.world.settings.upstreams[index] = Some(primary_index);
+            (self.world).record_event("isolated copies redirected", format_args!("node {index}"));
+            self.crash_node(index, CrashKind::Kill)?;
+        }
+        Ok(())
+    }
+
     /// Declares the voters lost that no machine replaces at their addresses: a clone that has enrolled
     /// under a new node id, or a node with `--no-vote` that was promoted.
     pub(crate) fn remove_surplus_voter(&mut self) -> Result {
@@ -73,7 +104,7 @@ impl Cluster {
                 break;
             };
             self.world.has_override = true;
-            self.submit_to_primary(AdminCommand::RemoveLostNode(peer.node_id.to_string()));
+            (self.declarations).submit_commands(peer.node_id, &self.machines, &mut self.world);
             self.run_for(Duration::from_secs(1))?;
         }
         Ok(())

@@ -54,6 +54,12 @@ fn check_seeds(seeds: Range<u64>, create_settings: fn(u64) -> Settings, expected
         100 * forced_count <= max_forced_rate * seed_count,
         "{counters}"
     );
+    // Each of them beyond the usual limit has such a rollback.
+    let rollback_count = counters.get_count("rollbacks of an asynchronous primary");
+    assert!(
+        100 * forced_count.saturating_sub(rollback_count) <= 5 * seed_count,
+        "{counters}"
+    );
     // At most 1% of a mode's seeds repeat a declaration. More would hide needless refusals.
     let repetition_count = counters.get_count("declarations repeated");
     assert!(repetition_count <= seed_count / 10, "{counters}");

@@ -46,13 +46,13 @@ impl FailureDetector {
     }
 
     /// Declares that the disk of the member `name` never runs again. A node without a primary cannot
-    /// log that, so it keeps it in memory for its election. Returns `None` if there may be a primary.
+    /// log that, so it stores it for its election. Returns `None` if there may be a primary.
     pub fn declare_member_lost(
         &mut self,
         context: &mut Context,
         name: &str,
     ) -> Option<AdminResult> {
-        let (node, lost_ids) = (&context.node, &mut context.outage.lost_ids);
+        let (node, lost_ids) = (&context.node, &context.outage.lost_ids);
         let is_only_candidate = node.get_role() == Role::Primary;
         let mut running_ids =
             (self.ids_without_primary.clone()).or(is_only_candidate.then(Vec::new))?;
@@ -71,14 +71,11 @@ impl FailureDetector {
             Ok(node_id) => node_id,
             Err(reason) => return Some(Err(AdminError::Refused(reason))),
         };
-        if !lost_ids.contains(&node_id) {
-            tracing::warn!(%node_id, "the operator has declared a member lost");
-            lost_ids.push(node_id);
-        }
+        context.declare_lost(node_id);
         // The next survey may ask further nodes.
         self.is_surveying = false;
         Some(Ok(LoggedChange {
-            term: node.get_record().term,
+            term: context.node.get_record().term,
             lsn: 0,
             may_lose_commits: false,
         }))
@@ -397,7 +394,7 @@ impl FailureDetector {
             Err(_) => Support::new(context, own, answers)?
                 .choose_mandate(now, overrides)
                 .err(),
-            Ok(_) => None,
+            Ok(_) => describe_stalled_supporters(now, context, &support, overrides),
         };
         node.set_wait(Some(wait.unwrap_or_else(|| {
             WaitStatus::new(
@@ -456,6 +453,21 @@ impl FailureDetector {
             ..Overrides::default()
         }
     }
+}
+
+/// Returns the wait for the supporters that have sent no vote or no frames, if an election needs them.
+fn describe_stalled_supporters(
+    now: Duration,
+    context: &Context,
+    support: &Support<'_>,
+    overrides: Overrides,
+) -> Option<WaitStatus> {
+    let (stalled, responsive): (Vec<&MemberState>, Vec<_>) = (support.get_supporters().iter())
+        .partition(|state| context.outage.stalled_ids.contains(&state.process_id));
+    let support = Support::new(context, support.get_own_state(), responsive)?;
+    let peers = stalled.iter().map(|state| state.peer.clone()).collect();
+    (support.choose_mandate(now, overrides).is_err())
+        .then(|| WaitStatus::for_stalled_voters("the election waits", peers))
 }
 
 fn has_led_last_term(own: &MemberState) -> bool {

@@ -89,9 +89,29 @@ impl Context {
         Self {
             follower: Follower::new(node.clone()),
             survey: Survey::new(node.clone(), now),
-            outage: Outage::default(),
+            outage: Outage {
+                lost_ids: node.get_record().extension.lost_ids.clone(),
+                ..Outage::default()
+            },
             node,
         }
+    }
+
+    /// Makes the next process start with the declarations of this one.
+    pub fn store_lost_ids(&self) {
+        let lost_ids = &self.outage.lost_ids;
+        if self.node.get_record().extension.lost_ids != *lost_ids {
+            (self.node).try_update_record(|record| record.extension.lost_ids.clone_from(lost_ids));
+        }
+    }
+
+    /// Records that the disk of `node_id` never runs again.
+    fn declare_lost(&mut self, node_id: NodeId) {
+        if !self.outage.lost_ids.contains(&node_id) {
+            tracing::warn!(%node_id, "the operator has declared a member lost");
+            self.outage.lost_ids.push(node_id);
+        }
+        self.store_lost_ids();
     }
 
     /// Forgets what was needed only until a primary can commit.

@@ -310,10 +310,31 @@ impl<'a> Support<'a> {
         if !is_needed || self.list_last_primaries().next().is_some() {
             return Ok(());
         }
+        let term = self.get_primary_term();
+        let mut answers = self.context.survey.get_answers().iter();
+        if let Some(state) = answers.find(|state| state.led_term >= term && !state.is_empty) {
+            let reason = match state {
+                MemberState { is_copy: true, .. } => WaitReason::CopiedDirectory,
+                MemberState {
+                    is_stalled: true,
+                    log: None,
+                    ..
+                } => WaitReason::ForkedHistory,
+                _ => WaitReason::Election,
+            };
+            let message = format!(
+                "waiting for the primary of term {term}, which runs at {} but cannot vote yet; \
+                 `progress` there says why",
+                state.peer.address
+            );
+            return Err(WaitStatus::for_nodes(
+                reason,
+                vec![state.peer.clone()],
+                message,
+            ));
+        }
         let later_primary = (self.list_members())
-            .filter(|state| {
-                state.primary_term > self.log.term && state.primary_term == self.get_primary_term()
-            })
+            .filter(|state| term > self.log.term && state.primary_term == term)
             .find_map(|state| state.primary.as_ref());
         let primary = Vec::from_iter(
             later_primary
@@ -321,10 +342,9 @@ impl<'a> Support<'a> {
                 .cloned(),
         );
         let message = format!(
-            "waiting for the primary of term {} at {}, whose last commits no follower may hold; \
+            "waiting for the primary of term {term} at {}, whose last commits no follower may hold; \
              start it on its current disk, or if that disk is lost, run `waybill promote \
              --accept-data-loss`",
-            self.get_primary_term(),
             self.context.survey.describe_addresses(&primary)
         );
         Err(WaitStatus::for_nodes(
@@ -512,6 +532,7 @@ impl<'a> Support<'a> {
         };
         if self.list_required_peers().is_empty()
             || (self.list_last_primaries()).any(|state| state.peer.address == logged.address)
+            || self.list_counted().any(|state| state.peer == *logged)
             || self.own.peer.address == logged.address
             || (survey.has_reached_host(&logged.address)
                 && !(survey

@@ -97,6 +97,8 @@ pub(crate) struct NodeRecord {
 pub(crate) struct RecordExtension {
     /// The LSN of the epoch frame of `led_term`, and the Unix time of that election in microseconds.
     pub epoch_start: Option<(Lsn, u64)>,
+    /// The members that the operator has declared lost, until that has taken effect.
+    pub lost_ids: Vec<NodeId>,
 }
 
 impl NodeRecord {
@@ -213,9 +215,8 @@ impl NodeRecord {
 
     fn decode(bytes: &[u8]) -> postcard::Result<(u128, Self)> {
         let ((identity, mut record), rest): ((u128, Self), _) = postcard::take_from_bytes(bytes)?;
-        if !rest.is_empty() {
-            record.extension = postcard::from_bytes(rest)?;
-        }
+        // A zero byte encodes the default of each field that an earlier file lacks.
+        record.extension = postcard::from_bytes(&[rest, &[0; 2]].concat())?;
         Ok((identity, record))
     }
 

@@ -126,10 +126,15 @@ impl NodeState {
             || self.options.follows_primary
             || self.options.follow.is_none()
             || (self.get_membership()).is_some_and(|logged| {
+                let (membership, set) = (&logged.membership, &logged.membership.current);
+                // Nothing commits until a further follower leaves its relay and becomes a voter.
+                let is_needed = set.voters.len() <= set.sync_follower_count
+                    && !(self.options.declines_vote
+                        || membership.removed_ids.contains(&record.node_id));
                 // An asynchronous voter first learns what runs at a new `--follow` address.
-                let membership = &logged.membership;
-                membership.has_vote(record.node_id)
-                    && (membership.is_synchronous() || record.upstream_id.is_some())
+                is_needed
+                    || (membership.has_vote(record.node_id)
+                        && (membership.is_synchronous() || record.upstream_id.is_some()))
             })
     }
 

@@ -298,7 +298,7 @@ pub enum CloseReason {
     Transient(String),
     /// An asynchronous primary accepts a new follower once one of these members has stored its name.
     #[error(
-        "the primary accepts a new follower once one of {} has recorded it, so that an old disk of the primary cannot overlook it{}",
+        "the primary accepts a new follower once one of {} has recorded it, so that an old disk of the primary cannot overlook it{}, with --address set to the primary",
         join_addresses(.0),
         format_loss_advice(.0)
     )]

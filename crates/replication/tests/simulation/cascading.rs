@@ -178,3 +178,20 @@ fn member_without_a_database_records_its_emptied_relay() {
     cluster.machines[leaf].link.bytes_per_tick = None;
     cluster.wait_for_convergence(leaf);
 }
+
+#[test]
+fn leaf_becomes_a_voter_if_commits_wait_for_one() {
+    let mut cluster = Cluster::new();
+    let relay = cluster.add_follower(PRIMARY);
+    let [distant, leaf] = [(); 2].map(|()| cluster.add_follower(relay));
+    cluster.machines[distant].options.declines_vote = true;
+    cluster.restart_node(distant, None);
+    cluster.machines[PRIMARY].options.sync_follower_count = Some(2);
+    cluster.restart_node(PRIMARY, None);
+
+    assert_eq!(cluster.wait_for_primary(), PRIMARY);
+    let membership = cluster.get_membership(PRIMARY);
+    assert_eq!(membership.current.sync_follower_count, 2);
+    let has_vote = |index| membership.has_vote(cluster.get_status(index).node_id);
+    assert_eq!([relay, distant, leaf].map(has_vote), [true, false, true]);
+}

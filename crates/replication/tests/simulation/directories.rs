@@ -1,6 +1,7 @@
 //! Initialization, locking and roles of data directories.
 
 use std::path::Path;
+use std::time::Duration;
 
 use waybill_faultfs::{FaultFileSystem, Survival};
 use waybill_replication::{NodeError, State, WaitReason, initialize_node, read_database_id};
@@ -222,6 +223,8 @@ fn repair_that_returns_to_a_synchronous_log_reuses_no_lsn() {
     let mut membership = cluster.get_status(PRIMARY).membership.unwrap();
     cluster.crash_node(1);
     cluster.declare_lost(PRIMARY, 1);
+    // The node forgets the declaration once it has taken effect.
+    cluster.run_for(Duration::from_secs(1));
     // The repaired log ends before that removal, which the node file records.
     membership.current.sync_follower_count = 1;
     let last_lsn = cluster.get_database(PRIMARY).append_membership(&membership);

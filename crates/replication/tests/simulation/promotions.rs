@@ -845,3 +845,14 @@ fn forced_promotion_of_a_lagging_follower_keeps_the_commits_of_its_supporter() {
     cluster.set_reachable(2, true);
     cluster.run_admin_command(2, FORCE_PROMOTE).unwrap();
 }
+
+#[test]
+fn winner_that_has_lost_its_epoch_frame_does_not_wait_for_the_address_of_its_predecessor() {
+    let mut cluster = create_cluster(1, 0);
+    cluster.machines[1].is_log_stalled = true;
+    drop(cluster.get_node(1).submit_command(PROMOTE));
+    cluster.wait_until(|cluster| cluster.describe_member(PRIMARY).primary_term == 2);
+    cluster.restart_node(1, None);
+    cluster.machines[1].is_log_stalled = false;
+    assert_eq!(cluster.wait_for_primary(), 1);
+}

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use waybill_replication::WaitReason;
+
 use crate::cluster::{Cluster, PRIMARY};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster};
 use crate::support::{format_put, submit_command};
@@ -167,4 +169,40 @@ fn spare_replaces_a_connected_voter_that_cannot_sync() {
     cluster.run_for(Duration::from_secs(1));
     cluster.crash_node(PRIMARY);
     wait_for_successor(&mut cluster);
+}
+
+#[test]
+fn primary_names_a_voter_whose_syncs_hang_and_its_declared_loss_ends_the_wait() {
+    for is_other_restarted in [false, true] {
+        let mut cluster = create_cluster(2, 1);
+        cluster.machines[1].is_log_stalled = true;
+        cluster.crash_node(2);
+        if is_other_restarted {
+            cluster.start_node(2).unwrap();
+        }
+        cluster.log_command(&format!("COMMIT - {}", format_put("a", 10)));
+        let lsn = cluster.get_database(PRIMARY).get_appended_position().lsn;
+        cluster.run_for(Duration::from_secs(3));
+        cluster.assert_wait(PRIMARY, WaitReason::StalledVoters, &["1"]);
+
+        cluster.crash_node(1);
+        if !is_other_restarted {
+            cluster.start_node(2).unwrap();
+        }
+        cluster.run_for(Duration::from_secs(1));
+        cluster.declare_lost(PRIMARY, 1);
+        cluster.wait_until(|cluster| cluster.get_database(PRIMARY).get_applied_lsn() >= lsn);
+    }
+}
+
+#[test]
+fn candidate_names_the_needed_voter_that_stores_no_vote() {
+    let mut cluster = create_cluster(2, 1);
+    cluster.crash_node(PRIMARY);
+    cluster.machines[2].is_supervisor_stalled = true;
+    cluster.run_for(Duration::from_secs(5));
+    for _ in 0..20 {
+        cluster.run_for(Duration::from_secs(1));
+        cluster.assert_wait(1, WaitReason::StalledVoters, &["2"]);
+    }
 }

@@ -266,3 +266,17 @@ fn election_that_relies_on_trusted_copies_keeps_the_absent_primary_as_a_voter() 
     cluster.start_node(4).unwrap();
     cluster.wait_for_primary();
 }
+
+#[test]
+fn follower_advises_no_promotion_while_the_copy_of_its_primary_runs() {
+    let mut cluster = create_cluster(2, 0);
+    cluster.crash_node(2);
+    let copy = cluster.machines[PRIMARY].disk.copy_disk();
+    cluster.restart_node(PRIMARY, Some(copy));
+    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["2"]);
+    cluster.assert_wait(1, WaitReason::CopiedDirectory, &["0"]);
+
+    cluster.crash_node(PRIMARY);
+    cluster.run_for(Duration::from_secs(2));
+    cluster.assert_wait(1, WaitReason::LastPrimary, &["0"]);
+}

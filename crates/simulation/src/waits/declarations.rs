@@ -45,33 +45,29 @@ impl Declarations {
         }
     }
 
-    /// Returns the reply, if any, of each running process that has got a declaration of `node_id`.
-    fn list_replies(
-        &mut self,
-        node_id: NodeId,
-        machines: &[Machine],
-    ) -> Vec<(NodeIndex, &Option<AdminResult>)> {
-        let mut replies = Vec::new();
-        for (&index, request) in self.0.get_mut(&node_id).into_iter().flatten() {
-            if request.process_start_time == machines[index].get_process_start_time() {
-                request.reply = request.reply.take().or_else(&mut request.poll_reply);
-                replies.push((index, &request.reply));
-            }
-        }
-        replies
+    /// Returns the last declaration of `node_id` to each machine, with the replies that have arrived.
+    fn list_requests(&mut self, node_id: NodeId) -> impl Iterator<Item = (NodeIndex, &Request)> {
+        let requests = self.0.get_mut(&node_id).into_iter().flatten();
+        requests.map(|(&index, request)| {
+            request.reply = request.reply.take().or_else(&mut request.poll_reply);
+            (index, &*request)
+        })
     }
 
-    /// Returns whether a running process has got a declaration of `node_id`, and has not refused it.
-    pub fn may_take_effect(&mut self, node_id: NodeId, machines: &[Machine]) -> bool {
-        (self.list_replies(node_id, machines).iter())
-            .any(|(_, reply)| matches!(reply, None | Some(Ok(_) | Err(AdminError::Unknown(_)))))
+    /// Returns whether a node has got a declaration of `node_id`, and has not refused it.
+    pub fn may_take_effect(&mut self, node_id: NodeId) -> bool {
+        (self.list_requests(node_id)).any(|(_, Request { reply, .. })| {
+            matches!(reply, None | Some(Ok(_) | Err(AdminError::Unknown(_))))
+        })
     }
 
     /// Returns the machines to which the operator may send a declaration of `node_id` now.
     pub fn list_recipients(&mut self, node_id: NodeId, machines: &[Machine]) -> Vec<NodeIndex> {
         let mut recipients = Vec::from_iter(0..machines.len());
-        for (index, reply) in self.list_replies(node_id, machines) {
-            match reply {
+        for (index, request) in self.list_requests(node_id) {
+            match &request.reply {
+                // Its disk may be another one.
+                _ if request.process_start_time != machines[index].get_process_start_time() => {}
                 // The declaration is committed, so it also binds each later primary.
                 Some(Ok(change)) if change.lsn > 0 => return Vec::new(),
                 Some(Ok(_)) | None => recipients.retain(|&recipient| recipient != index),

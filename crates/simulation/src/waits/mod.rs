@@ -172,10 +172,10 @@ impl Cluster {
         };
         let get_log_rank = |&index: &NodeIndex| self.machines[index].describe_member()?.log;
         let index = (0..self.machines.len()).max_by_key(get_log_rank);
-        self.submit_command(
-            index.expect("a node exists"),
-            AdminCommand::Promote(options),
-        );
+        let index = index.expect("a node exists");
+        // A primary is a voter, so its later starts have no `--no-vote`.
+        (self.world.settings.declining_index).take_if(|declining_index| *declining_index == index);
+        self.submit_command(index, AdminCommand::Promote(options));
     }
 }
 
@@ -188,7 +188,7 @@ impl Wait {
         let (declarations, machines) = (&mut cluster.declarations, &cluster.machines);
         Self {
             has_active_declaration: kind.is_ended_by_declaration()
-                && (lost_ids.iter()).any(|&id| declarations.may_take_effect(id, machines)),
+                && (lost_ids.iter()).any(|&id| declarations.may_take_effect(id)),
             started_at: cluster.world.get_time(),
             last_lsn: cluster.world.model.get_last_entry().position.lsn,
             term: (machines.iter().filter_map(Machine::get_status))

@@ -133,45 +133,29 @@ fn poll_waits_for(waits: &mut Waits, cluster: &mut Cluster, duration: Duration) 
 }
 
 #[test]
-fn wait_is_asserted_after_a_refused_or_forgotten_declaration() -> Result {
-    for is_refused in [true, false] {
-        let mut cluster = create_cluster()?;
-        let lost_id = cluster.machines[LOST].get_status().unwrap().node_id;
-        let declare_loss = |cluster: &mut Cluster| {
-            (cluster.declarations).submit_commands(lost_id, &cluster.machines, &mut cluster.world);
-            cluster.run_for(Duration::from_millis(500))
-        };
-        if is_refused {
-            declare_loss(&mut cluster)?;
-        }
-        destroy_disk(&mut cluster)?;
-        cluster.machines[SPARE].suspended_until = Duration::MAX;
-        cluster.crash_node(PRIMARY, CrashKind::Kill)?;
-        if !is_refused {
-            cluster.run_for(Duration::from_millis(500))?;
-            declare_loss(&mut cluster)?;
-            let (declarations, machines) = (&mut cluster.declarations, &cluster.machines);
-            assert!(declarations.may_take_effect(lost_id, machines));
-            cluster.crash_node(PRIMARY, CrashKind::Kill)?;
-            cluster.crash_node(SPARE, CrashKind::Kill)?;
-        }
-        cluster.machines[SPARE].suspended_until = Duration::ZERO;
-        let mut waits = Waits::new(cluster.world.get_time());
-        poll_waits_for(&mut waits, &mut cluster, Duration::from_millis(1500))?;
-        assert!(waits.by_kind.contains_key(&WaitKind::Voters));
+fn wait_is_asserted_after_a_refused_declaration() -> Result {
+    let mut cluster = create_cluster()?;
+    let lost_id = cluster.machines[LOST].get_status().unwrap().node_id;
+    (cluster.declarations).submit_commands(lost_id, &cluster.machines, &mut cluster.world);
+    cluster.run_for(Duration::from_millis(500))?;
+    assert!(!cluster.declarations.may_take_effect(lost_id));
+    destroy_disk(&mut cluster)?;
+    cluster.crash_node(PRIMARY, CrashKind::Kill)?;
+    let mut waits = Waits::new(cluster.world.get_time());
+    poll_waits_for(&mut waits, &mut cluster, Duration::from_millis(1500))?;
+    assert!(waits.by_kind.contains_key(&WaitKind::Voters));
 
-        // To `waits`, this is a primary that stops waiting by itself.
-        cluster.world.has_override = true;
-        cluster.submit_command(PRIMARY, AdminCommand::RemoveLostNode(lost_id.to_string()));
-        let result = poll_waits_for(&mut waits, &mut cluster, Duration::from_secs(1));
+    // To `waits`, this is a primary that stops waiting by itself.
+    cluster.world.has_override = true;
+    cluster.submit_command(PRIMARY, AdminCommand::RemoveLostNode(lost_id.to_string()));
+    let result = poll_waits_for(&mut waits, &mut cluster, Duration::from_secs(1));
 
-        assert_eq!(
-            result.map_err(|violation| violation.check),
-            Err(Check::RequiredWait),
-            "is_refused={is_refused}: {}",
-            cluster.describe_nodes()
-        );
-    }
+    assert_eq!(
+        result.map_err(|violation| violation.check),
+        Err(Check::RequiredWait),
+        "{}",
+        cluster.describe_nodes()
+    );
     Ok(())
 }
 

@@ -66,11 +66,11 @@ impl Leader {
         let timeout = self.node.options.timings.election_timeout;
         self.live = self.tracker.list_live_followers(now, timeout);
         self.candidate.take_if(|(_, deadline)| now >= *deadline);
-        let applied_lsn = self.database.get_applied_lsn();
+        let durable_lsn = self.database.get_log().get_durable_position().lsn;
         for follower in &self.live {
             let (node_id, lsn) = (follower.voter.peer.node_id, follower.report.durable_lsn);
             let progress = self.follower_progress.entry(node_id).or_insert((lsn, now));
-            if progress.0 != lsn || lsn >= applied_lsn {
+            if progress.0 != lsn || lsn >= durable_lsn {
                 *progress = (lsn, now);
             }
         }

@@ -94,7 +94,7 @@ impl Leader {
                 false => Ok(Some(command)),
             };
         };
-        let lost_ids = &mut context.outage.lost_ids;
+        let lost_ids = &context.outage.lost_ids;
         let running_ids: Vec<NodeId> = participants.iter().map(|&(node_id, _)| node_id).collect();
         let members = list_removable_members(membership);
         let node_id = find_lost_member(&members, name, &running_ids, lost_ids)?;
@@ -112,8 +112,7 @@ impl Leader {
                  run `waybill promote --accept-data-loss --without-majority` on this node"
             ));
         }
-        tracing::warn!(%node_id, "the operator has declared a member lost");
-        lost_ids.push(node_id);
+        context.declare_lost(node_id);
         let command = AdminCommand::RemoveLostNode(node_id.to_string());
         Ok((can_continue || missing.is_empty()).then_some(command))
     }

@@ -43,7 +43,7 @@ pub(crate) struct Leader {
     absent_voters: BTreeMap<NodeId, Duration>,
     /// Since when each member has had no direct or cascaded connection.
     absent_members: BTreeMap<NodeId, Duration>,
-    /// The durable LSN of each follower, and when it last advanced or held all committed frames.
+    /// The durable LSN of each follower, and when it last advanced or held the whole log.
     follower_progress: BTreeMap<NodeId, (Lsn, Duration)>,
     /// The follower that an operator is promoting, and until when it keeps its vote for that.
     candidate: Option<(NodeId, Duration)>,

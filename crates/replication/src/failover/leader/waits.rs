@@ -8,7 +8,7 @@ use super::Leader;
 use crate::failover::Context;
 use crate::failover::quorum::is_quorum;
 use crate::failover::support::describe_missing_voters;
-use crate::protocol::Report;
+use crate::failover::tracker::FollowerProgress;
 use crate::wait::{format_loss_advice, join_addresses};
 use crate::{Peer, WaitReason, WaitStatus};
 
@@ -16,7 +16,7 @@ impl Leader {
     /// Returns for whom commits or `MAXLAG` have been waiting for an election timeout, if any do.
     pub(super) fn describe_wait(&self, now: Duration, context: &Context) -> Option<WaitStatus> {
         let (logged, roster) = (self.get_membership(), self.create_roster(now));
-        let (membership, participants) = (&logged.membership, roster.list_participants());
+        let (membership, mut participants) = (&logged.membership, roster.list_participants());
         let (voter_count, count) = (
             membership.current.voters.len(),
             membership.current.sync_follower_count,
@@ -72,7 +72,7 @@ impl Leader {
             );
             return Some(WaitStatus::new(WaitReason::SyncFollowers, message));
         }
-        let damaged = self.list_live_voters(membership, |report| report.withheld_lsn.is_some());
+        let damaged = self.list_live_voters(membership, |it| it.report.withheld_lsn.is_some());
         if !damaged.is_empty() && live_count.saturating_sub(damaged.len()) <= count {
             let message = format!(
                 "commits wait for a checkpoint past damaged log on {}; correct the fault that \
@@ -85,30 +85,30 @@ impl Leader {
                 message,
             ));
         }
-        // Such a voter reads no heartbeat.
-        let paused = self.list_live_voters(membership, |report| {
-            report.has_paused
-                && (report.heartbeat_time).is_none_or(|time| time.get_age(now) >= timeout)
-        });
-        let is_blocked = is_unconfirmed || live_count.saturating_sub(paused.len()) <= count;
-        (is_blocked && !paused.is_empty()).then(|| {
-            let message = format!(
-                "commits wait for more voters, as {} cannot append; correct the fault that `health` \
-                 reports there",
-                join_addresses(&paused)
-            );
-            WaitStatus::for_nodes(WaitReason::StalledVoters, paused, message)
-        })
+        let stalled =
+            self.list_live_voters(membership, |FollowerProgress { voter, report, .. }| {
+                // A voter that cannot append reads no heartbeat.
+                let is_paused = report.has_paused
+                    && (report.heartbeat_time).is_none_or(|time| time.get_age(now) >= timeout);
+                let progress = self.follower_progress.get(&voter.peer.node_id);
+                is_paused || progress.is_some_and(|&(_, since)| now >= since + timeout)
+            });
+        participants.retain(|&(node_id, _)| stalled.iter().all(|peer| peer.node_id != node_id));
+        let is_blocked = is_unconfirmed
+            || live_count.saturating_sub(stalled.len()) <= count
+            || (membership.is_synchronous() && !is_quorum(membership, &participants));
+        (is_blocked && !stalled.is_empty())
+            .then(|| WaitStatus::for_stalled_voters("commits wait", stalled))
     }
 
     fn list_live_voters(
         &self,
         membership: &Membership,
-        has_fault: impl Fn(&Report) -> bool,
+        has_fault: impl Fn(&FollowerProgress) -> bool,
     ) -> Vec<Peer> {
         (self.live.iter())
             .filter(|follower| {
-                membership.has_vote(follower.voter.peer.node_id) && has_fault(&follower.report)
+                membership.has_vote(follower.voter.peer.node_id) && has_fault(follower)
             })
             .map(|follower| follower.voter.peer.clone())
             .collect()
