@@ -31,7 +31,7 @@ impl FeedSink for CheckingSink {
         }
     }
 
-    fn end_transaction(&mut self, _: bool) {}
+    fn end_transaction(&mut self, _: bool, _: Option<&[u8]>) {}
 
     fn is_full(&self) -> bool {
         false

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::task::{Context, Waker};
 
-use waybill_engine::{CommitBatch, Database, ImportPart, WriteRequest};
+use waybill_engine::{CommitBatch, Database, ImportPart, UserRequest, WriteRequest};
 use waybill_protocol::{Command, Parsed, RequestParser, encode_request};
 use waybill_store::IoMode;
 
@@ -27,6 +27,11 @@ fn create_write(database: &Database, command: Command<'_>) -> Option<WriteReques
         Command::ChangeSchema(command) | Command::DropSchemaObject(command) => {
             batch.add_schema_command(command)
         }
+        Command::ChangeUser(command) => batch.add_user_command(UserRequest {
+            command: *command,
+            secret_digest: [view.get_lsn() as u8; 32],
+            salt: [1; 16],
+        }),
         Command::BeginImport => return Some(WriteRequest::BeginImport),
         Command::AbortImport { import_id } => return Some(WriteRequest::AbortImport(import_id)),
         Command::AddImportPart {

@@ -32,6 +32,7 @@ mod socket;
 mod statistics;
 mod text;
 mod transfers;
+mod users;
 mod wide_rows;
 
 pub use audit::{count_shipments, sum_counters, summarize_events};

@@ -126,6 +126,7 @@ struct TrafficShape<'a> {
     addresses: &'a [String],
     topology: &'a Topology,
     options: &'a LoadOptions,
+    connectors: &'a [Connector],
     destination: Destination,
     reply_timeout: Duration,
     rate: Rate,
@@ -185,6 +186,19 @@ pub struct Load {
 impl Load {
     /// Opens all connections and starts the threads. The ledger must be prepared on every node.
     pub fn start(topology: &Topology, options: &LoadOptions) -> Result<Self> {
+        Self::start_with_users(topology, options, &[])
+    }
+
+    /// As [`Self::start`]. The commits and reads use each of `users` in turn, if there are any.
+    pub fn start_with_users(
+        topology: &Topology,
+        options: &LoadOptions,
+        users: &[Connector],
+    ) -> Result<Self> {
+        let connectors = match users {
+            [] => std::slice::from_ref(&topology.connector),
+            users => users,
+        };
         let first_event_id = EventId::from_current_time();
         let commits = CommitTraffic::new(options, first_event_id)?;
         let reads = ReadTraffic::new(options, first_event_id)?;
@@ -192,6 +206,7 @@ impl Load {
             addresses: std::slice::from_ref(&topology.primary),
             topology,
             options,
+            connectors,
             destination: Destination::Primary,
             // The replies of a replaced primary are void.
             reply_timeout: Duration::ZERO,
@@ -204,6 +219,7 @@ impl Load {
             addresses: topology.get_read_addresses(),
             topology,
             options,
+            connectors,
             destination: Destination::Readers,
             reply_timeout: Duration::from_millis(options.read_timeout_ms.into()),
             rate: options.read_rate,
@@ -274,7 +290,7 @@ impl Load {
             let statistics = Arc::<Mutex<Statistics>>::default();
             let assignment = Assignment {
                 sockets,
-                connector: shape.topology.connector.clone(),
+                connectors: shape.connectors.into(),
                 routes: routes.clone(),
                 reply_timeout: shape.reply_timeout,
                 depth: shape.depth,

@@ -183,6 +183,9 @@ pub struct BenchOptions {
     /// The shape of the commits and reads.
     #[command(flatten)]
     pub load: LoadOptions,
+    /// Divide the connections among this many temporary users. Needs the admin password.
+    #[arg(long = "users", default_value_t = 0, value_name = "N")]
+    pub user_count: u32,
     /// Seconds between the starts of imports; 0 disables them. The first starts after 3 s.
     #[arg(long, default_value_t = 60, value_name = "SECONDS")]
     pub import_interval: u32,

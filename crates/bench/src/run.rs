@@ -7,11 +7,13 @@ use anyhow::{Context, Result};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
+use waybill_client::{Client, Connector};
 
 use crate::background::BackgroundThread;
 use crate::ledger::get_unix_micros;
 use crate::node_monitor::{NodeFigures, monitor_nodes};
 use crate::report::{PeriodReport, Record, Summary, TABLE_HEADER};
+use crate::users::TemporaryUsers;
 use crate::{
     BenchOptions, Failures, ImportMode, ImportReport, Load, LoadStatistics, Topology, Verdict,
     prepare_ledger, run_checked_import, sum_counters,
@@ -24,6 +26,27 @@ const FIRST_REPLACED_INDEX: u64 = 1 << 31;
 /// Runs the ledger load on `topology` and prints its report on standard output. No other client
 /// may write to the ledger's tables meanwhile, unless `options.load.read_only` is set.
 pub async fn run_benchmark(topology: &Topology, options: &BenchOptions) -> Result<Verdict> {
+    if options.user_count == 0 {
+        return run_load(topology, options, &[]).await;
+    }
+    let client = Client::connect_with(topology.get_addresses(), &topology.connector).await?;
+    let users = TemporaryUsers::create(
+        &client,
+        &topology.connector,
+        options.user_count,
+        options.load.shape,
+    )
+    .await?;
+    let result = run_load(topology, options, &users.connectors).await;
+    let removal = users.drop_users(&client).await;
+    result.and_then(|verdict| removal.map(|()| verdict))
+}
+
+async fn run_load(
+    topology: &Topology,
+    options: &BenchOptions,
+    users: &[Connector],
+) -> Result<Verdict> {
     let primary = topology.connect_client(&topology.primary).await?;
     let start = Instant::now();
     let created_count = prepare_ledger(&primary, &options.load).await;
@@ -43,7 +66,7 @@ pub async fn run_benchmark(topology: &Topology, options: &BenchOptions) -> Resul
     let initial_sums: Vec<u64> = initial_sums.into_iter().collect::<Result<_>>()?;
 
     let nodes = monitor_nodes(topology)?;
-    let load = Load::start(topology, &options.load)?;
+    let load = Load::start_with_users(topology, &options.load, users)?;
     sleep(Duration::from_secs(options.warm_up.into())).await;
     let mut total = load.take_statistics();
     eprintln!("measuring for {} s", options.duration);

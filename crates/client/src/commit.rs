@@ -59,7 +59,7 @@ impl UnsettledIds {
     }
 }
 
-fn generate_commit_id(after_lsn: Lsn) -> String {
+pub(crate) fn generate_commit_id(after_lsn: Lsn) -> String {
     let random = rand::random::<u128>() >> 32;
     format!("{random:024x}{LSN_MARKER}{after_lsn}")
 }
@@ -69,14 +69,14 @@ fn parse_embedded_lsn(commit_id: &[u8]) -> Option<Lsn> {
     lsn.parse().ok()
 }
 
-fn report_unknown(commit_id: &[u8], cause: Error) -> Error {
+pub(crate) fn report_unknown(commit_id: &[u8], cause: Error) -> Error {
     Error::OutcomeUnknown {
         commit_id: commit_id.to_vec(),
         cause: Box::new(cause),
     }
 }
 
-fn build_command(name: &str, commit_id: &[u8], after_lsn: Lsn) -> Command {
+pub(crate) fn build_command(name: &str, commit_id: &[u8], after_lsn: Lsn) -> Command {
     let mut command = Command::new(name);
     command.add(commit_id).add("AFTER").add_integer(after_lsn);
     command
@@ -219,6 +219,10 @@ impl Client {
             Ok(reply) => return self.observe_commit(reply),
             Err(error) => match error.get_code() {
                 Some(ErrorCode::Conflict | ErrorCode::Invalid) => error,
+                // The primary checks the grants for an operation after it has looked the id up.
+                Some(ErrorCode::NoPermission) if matches!(&error, Error::Server(reply) if reply.message.starts_with("NOPERM operation=")) => {
+                    error
+                }
                 // No attempt with these operations can commit under this id.
                 Some(ErrorCode::Committed) => {
                     self.get_unsettled_ids().0.lock().remove(commit_id);

@@ -104,6 +104,8 @@ pub struct FeedTransaction {
     pub changes: Vec<Change>,
     /// `false` if more changes of this transaction start the next page.
     pub is_complete: bool,
+    /// The named user that has sent the commit, or `None` for a role.
+    pub user: Option<String>,
 }
 
 /// A page of the change feed, as the node has encoded it.
@@ -284,14 +286,8 @@ impl ChangeFeed {
             needs_current_node: true,
             ..ReadPolicy::default()
         };
-        let (cursor, page, node) = self
-            .request_page(policy, &Command::default(), CHANGE_LIMIT)
-            .await?;
-        let lsn = match page.decode_transactions().next() {
-            Some(first) => first?.lsn.saturating_sub(1),
-            None => parse_cursor_lsn(&cursor)?,
-        };
-        Ok((lsn, node))
+        let (cursor, _, node) = self.request_page(policy, &Command::default(), 0).await?;
+        Ok((parse_cursor_lsn(&cursor)?, node))
     }
 
     /// Returns the cursor after the next page, that page, and its node.
@@ -303,7 +299,11 @@ impl ChangeFeed {
     ) -> Result<(String, FeedPage, NodeIndex)> {
         let mut command = Command::new("FEED.READ").keep_reply_encoded();
         command.add(&self.cursor).append(options);
-        command.add("EPOCH").add("LIMIT").add_integer(change_limit);
+        command
+            .add("EPOCH")
+            .add("USERS")
+            .add("LIMIT")
+            .add_integer(change_limit);
         command
             .add("WAIT")
             .add_integer(policy.wait_timeout.as_millis());
@@ -327,13 +327,14 @@ fn parse_cursor_lsn(cursor: &str) -> Result<Lsn> {
 }
 
 fn decode_transaction(decoder: &mut Decoder) -> Result<FeedTransaction> {
-    decoder.begin_tuple(5)?;
+    decoder.begin_tuple(6)?;
     Ok(FeedTransaction {
         lsn: decoder.read_u64()?,
         time: SystemTime::UNIX_EPOCH + Duration::from_micros(decoder.read_u64()?),
         id: decoder.read_optional(Decoder::read_bytes)?,
         changes: decoder.read_array(decode_change)?,
         is_complete: decoder.read_u64()? != 0,
+        user: decoder.read_optional(Decoder::read_string)?,
     })
 }
 

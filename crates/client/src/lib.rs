@@ -60,6 +60,7 @@ mod session;
 mod snapshot;
 mod token;
 mod transaction;
+mod users;
 mod value;
 
 pub use backoff::Backoff;
@@ -81,9 +82,12 @@ pub use rust_decimal::Decimal;
 pub use schema::{TableDefinition, TableOptions, TableSchema};
 pub use snapshot::{PagedScan, RowPage, Snapshot};
 pub use transaction::{ExpectedVersion, Transaction};
+pub use users::UserDescription;
 pub use value::Value;
 pub use waybill_net::{Connector, LoadError, Password};
-pub use waybill_protocol::{ColumnType, Comparison, ErrorCode, LogMode, Timestamp, encode_command};
+pub use waybill_protocol::{
+    ColumnType, Comparison, ErrorCode, Grant, LogMode, Right, Timestamp, encode_command,
+};
 
 /// A log sequence number. It identifies a commit, and the state of the database after that commit.
 pub type Lsn = u64;

@@ -8,6 +8,7 @@ use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
+use prost::Message;
 use waybill_vfs::StorageError;
 use waybill_wal::Lsn;
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
@@ -49,7 +50,7 @@ impl RangeDigest {
     }
 }
 
-/// Hashes the definition of every table, and the key, version and column values of every row. It reads
+/// Hashes the users, the definition of every table, and the key, version and column values of every row. It reads
 /// all data, so its result depends on what is stored and not on what was applied. Fails as corruption if
 /// a ready index differs from its table.
 pub fn compute_digest(view: &View) -> Result<u128, StorageError> {
@@ -73,6 +74,9 @@ pub fn compute_cancellable_digest(
         buffer.extend(digest.hash.to_le_bytes());
         hasher.update(&buffer);
         hasher.update(&(buffer.len() as u64).to_le_bytes());
+    }
+    if let Some(users) = view.get_schema().get_users().to_stored() {
+        hasher.update(&users.encode_to_vec());
     }
     Ok(Some(hasher.digest128()))
 }

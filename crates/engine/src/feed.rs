@@ -111,8 +111,8 @@ pub trait FeedSink {
     /// Adds a change to the current transaction.
     fn add_change(&mut self, change: Change<'_>);
 
-    /// Ends the current transaction. Unless `is_complete`, it continues on the next page.
-    fn end_transaction(&mut self, is_complete: bool);
+    /// Ends the current transaction. Unless `is_complete`, it continues on the next page. `user` has sent it.
+    fn end_transaction(&mut self, is_complete: bool, user: Option<&[u8]>);
 
     /// Returns whether the page should end. The records of one commit frame are never split.
     fn is_full(&self) -> bool;
@@ -255,7 +255,8 @@ impl<'a> PageReader<'a> {
             let record = Record::decode(&mut decoder).map_err(|_| self.reject_cursor())?;
             self.add_record(&record, commit_lsn, commit_lsn)?;
         }
-        self.sink.end_transaction(progress.is_continue());
+        self.sink
+            .end_transaction(progress.is_continue(), header.user);
         Ok(progress)
     }
 
@@ -389,7 +390,9 @@ impl<'a> PageReader<'a> {
                 | SchemaChange::DropIndex(..)
                 | SchemaChange::SetIndexStatus(..) => return Ok(()),
                 SchemaChange::CreateTable(_, definition, _) => Change::CreateTable(definition),
-                SchemaChange::SetLogMode(..) | SchemaChange::RaiseVersion(_) => return Ok(()),
+                SchemaChange::SetLogMode(..)
+                | SchemaChange::RaiseVersion(_)
+                | SchemaChange::ChangeUser(_) => return Ok(()),
                 SchemaChange::AddColumn(id, column) => {
                     Change::AddColumn(tables.find_table(*id, lsn)?, column)
                 }

@@ -45,6 +45,7 @@ mod stage;
 mod table_repair;
 mod term;
 mod trace;
+mod users;
 mod write_load;
 
 pub use catalog::{Catalog, ColumnId, Table};
@@ -87,6 +88,7 @@ pub use term::{
 pub use trace::{
     Activity, ActivitySet, CommitBreakdown, CommitStage, Milestone, Trace, VoterTrace,
 };
+pub use users::{Access, Secret, SecretDigest, User, UserRequest, UserSalt, Users};
 
 use waybill_protocol::{Error, ErrorCode};
 use waybill_vfs::StorageError;

@@ -6,6 +6,7 @@ use crate::limits::MAX_COMMIT_ID_BYTES;
 use crate::schema_command::find_schema_syntax;
 use crate::{
     Arguments, Error, ErrorCode, FeedRequest, ProtocolVersion, Quoted, ReadOptions, SchemaCommand,
+    UserCommand,
 };
 
 const DEFAULT_SLOW_LOG_COUNT: usize = 10;
@@ -41,7 +42,7 @@ pub struct Hello<'a> {
 /// Operations and queries stay unparsed, so that they are parsed without an intermediate list and
 /// so that deduplication precedes their validation.
 #[derive(Debug, strum::EnumDiscriminants)]
-#[strum_discriminants(name(CommandKind), allow(missing_docs))]
+#[strum_discriminants(name(CommandKind), derive(strum::VariantArray), allow(missing_docs))]
 #[expect(
     missing_docs,
     reason = "the variants and fields mirror the command reference"
@@ -63,6 +64,9 @@ pub enum Command<'a> {
         table: Option<&'a [u8]>,
     },
     ListTableSizes,
+    ChangeUser(Box<UserCommand>),
+    ListUsers,
+    GetUserName,
     ListIndexes {
         table: Option<&'a [u8]>,
     },
@@ -152,6 +156,11 @@ pub enum Command<'a> {
     },
 }
 
+impl CommandKind {
+    /// Every kind.
+    pub const ALL: &[Self] = <Self as strum::VariantArray>::VARIANTS;
+}
+
 impl<'a> Command<'a> {
     /// Parses a request.
     pub fn parse(mut arguments: Arguments<'a>) -> Result<Self, Error> {
@@ -207,6 +216,9 @@ impl<'a> Command<'a> {
                 table: arguments.next(),
             },
             CommandKind::ListTableSizes => Self::ListTableSizes,
+            CommandKind::ChangeUser => Self::ChangeUser(arguments.take_user_command()?.into()),
+            CommandKind::ListUsers => Self::ListUsers,
+            CommandKind::GetUserName => Self::GetUserName,
             CommandKind::BeginImport => Self::BeginImport,
             CommandKind::AbortImport => Self::AbortImport {
                 import_id: arguments.take_number("import_id")?,
@@ -331,7 +343,7 @@ impl<'a> Command<'a> {
 
 impl<'a> Arguments<'a> {
     /// Takes the name of a command, and that of its subcommand if they differ in their role. The name
-    /// of a schema or subscription command remains.
+    /// of a schema, subscription or user command remains.
     #[inline]
     pub fn take_command_kind(&mut self) -> Result<CommandKind, Error> {
         let request = self.clone();
@@ -344,6 +356,12 @@ impl<'a> Arguments<'a> {
             b"TABLE.LIST" => CommandKind::ListTables,
             b"INDEX.LIST" => CommandKind::ListIndexes,
             b"TABLE.STATS" => CommandKind::ListTableSizes,
+            b"USER.CREATE" | b"USER.ROTATE" | b"USER.GRANT" | b"USER.REVOKE" | b"USER.DROP" => {
+                *self = request;
+                CommandKind::ChangeUser
+            }
+            b"USER.LIST" => CommandKind::ListUsers,
+            b"USER.WHOAMI" => CommandKind::GetUserName,
             b"IMPORT.BEGIN" => CommandKind::BeginImport,
             b"IMPORT.ABORT" => CommandKind::AbortImport,
             b"FEED.READ" => CommandKind::ReadFeed,

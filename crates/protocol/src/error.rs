@@ -31,7 +31,7 @@ pub enum ErrorCode {
     NoAuth,
     /// The password or the user name is wrong.
     WrongPassword,
-    /// The role of the connection does not allow the command.
+    /// The role or the user of the connection does not allow the command.
     NoPermission,
     /// `EXEC` has executed nothing, as `MULTI` is not supported.
     ExecAbort,

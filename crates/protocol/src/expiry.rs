@@ -17,22 +17,22 @@ impl Arguments<'_> {
     pub(crate) fn take_expiry_bound(&mut self) -> Result<ExpiryBound, Error> {
         let keyword = self.take_keyword("AGE duration or BEFORE lsn")?;
         match keyword.as_bytes() {
-            b"AGE" => self.take_age().map(ExpiryBound::Age),
+            b"AGE" => self.take_duration("AGE").map(ExpiryBound::Age),
             b"BEFORE" => self.take_number("BEFORE").map(ExpiryBound::BeforeLsn),
             _ => Err(keyword.reject("AGE or BEFORE after the id and the table")),
         }
     }
 
     /// The unit is mandatory, because a wrong guess of it would delete rows.
-    fn take_age(&mut self) -> Result<Duration, Error> {
-        let bytes = self.take_bytes("AGE")?;
+    pub(crate) fn take_duration(&mut self, parameter: &str) -> Result<Duration, Error> {
+        let bytes = self.take_bytes(parameter)?;
         str::from_utf8(bytes)
             .ok()
             .filter(|text| text.ends_with(char::is_alphabetic))
             .and_then(|text| parse_duration(text).ok())
             .ok_or_else(|| {
                 Error::invalid(format_args!(
-                    "AGE must be a duration with a unit, such as 90d, 12h or 30s, up to 1000y, got {}",
+                    "{parameter} must be a duration with a unit, such as 90d, 12h or 30s, up to 1000y, got {}",
                     Quoted(bytes)
                 ))
             })

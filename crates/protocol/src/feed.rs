@@ -96,6 +96,13 @@ impl FeedFilter {
         self.0.is_empty()
     }
 
+    /// Returns each table with its prefix.
+    pub fn iter_selections(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        self.0
+            .iter()
+            .map(|(table, prefix)| (&table[..], &prefix[..]))
+    }
+
     /// Returns whether it selects any change of `table`.
     pub fn selects_table(&self, table: &str) -> bool {
         self.has_prefix(table, |_| true)
@@ -138,6 +145,8 @@ pub struct FeedRequest {
     pub filter: FeedFilter,
     /// Whether the column types of a table precede its rows.
     pub includes_types: bool,
+    /// Whether each transaction ends with its user.
+    pub includes_users: bool,
 }
 
 impl Arguments<'_> {
@@ -150,6 +159,7 @@ impl Arguments<'_> {
             wait_timeout: Duration::ZERO,
             filter: FeedFilter::default(),
             includes_types: false,
+            includes_users: false,
         };
         if !self.take_if_keyword("NOW") {
             let text = self.take_bytes("cursor")?;
@@ -189,6 +199,8 @@ impl Arguments<'_> {
                     )));
                 }
                 selections.push((table.to_vec(), prefix.to_vec()));
+            } else if self.take_if_keyword("USERS") {
+                request.includes_users = true;
             } else if self.take_if_keyword("TYPES") {
                 request.includes_types = true;
             } else if !self.take_if_keyword("PARTIAL") {

@@ -17,6 +17,7 @@ mod request;
 mod schema;
 mod schema_command;
 mod sentinel;
+mod users;
 mod value;
 
 pub use arguments::{Arguments, OwnedArguments, parse_integer};
@@ -37,4 +38,7 @@ pub use request::{FramingError, Parsed, RequestParser, encode_command, encode_re
 pub use schema::{Column, LogMode, TableDefinition};
 pub use schema_command::{SCHEMA_VERSION_FIELD, SchemaAction, SchemaCommand};
 pub use sentinel::{SentinelQuery, SentinelRequest, SubscriptionChange};
+pub use users::{
+    Grant, RECEIPT_COLUMNS, RECEIPT_TABLE, Right, UserAction, UserCommand, format_receipt_prefix,
+};
 pub use value::{ColumnType, Timestamp, Value, ValueError, ValueText};

@@ -40,3 +40,15 @@ pub const MAX_INDEXED_COLUMN_COUNT: usize = 8;
 pub const MAX_INDEX_ENTRY_BYTES: usize = 32 << 20;
 /// The text of the values that one commit returns, with 8 bytes more for each. It is stored with the commit id.
 pub const MAX_RETURNED_BYTES: usize = 16 << 10;
+/// Maximum length of the name of a user.
+pub const MAX_USER_NAME_BYTES: usize = 64;
+/// Maximum number of users.
+pub const MAX_USER_COUNT: usize = 4096;
+/// Maximum number of grants of a user. Each operation is compared with them.
+pub const MAX_GRANT_COUNT: usize = 256;
+/// The grants of all users together. Every checkpoint and seed holds them.
+pub const MAX_TOTAL_GRANT_COUNT: usize = 64 << 10;
+/// Maximum length of the prefix of a grant.
+pub const MAX_GRANT_PREFIX_BYTES: usize = 256;
+/// Maximum number of valid secrets of a user.
+pub const MAX_SECRET_COUNT: usize = 8;

@@ -170,7 +170,11 @@ impl Arguments<'_> {
 
     /// Takes `keyword lsn`, or returns `u64::MAX`. If only `required_count` arguments remain, the
     /// first one is a table, which may be named like the keyword.
-    fn take_lsn_option(&mut self, keyword: &str, required_count: usize) -> Result<u64, Error> {
+    pub(crate) fn take_lsn_option(
+        &mut self,
+        keyword: &str,
+        required_count: usize,
+    ) -> Result<u64, Error> {
         if self.len() > required_count && self.take_if_keyword(keyword) {
             return self.take_number(keyword);
         }

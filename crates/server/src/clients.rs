@@ -14,12 +14,14 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::AbortHandle;
+use waybill_engine::{Access, Database};
 use waybill_protocol::limits::MAX_NAME_BYTES;
 use waybill_protocol::{Error, ErrorCode};
 
 use crate::eviction_queue::EvictionQueue;
 use crate::resources::DescriptorPlan;
 use crate::security::{Grant, Security};
+use crate::user_secrets::update_access;
 
 /// What other tasks know about one connection.
 pub struct Client {
@@ -32,6 +34,8 @@ pub struct Client {
     /// under this lock, so [`Clients::close_revoked_connections`] misses none that an earlier
     /// [`Security`] has accepted.
     pub grant: Mutex<Option<Grant>>,
+    /// The user as which the connection has authenticated instead.
+    pub access: Mutex<Option<Arc<Access>>>,
     accept_time: Instant,
     request_count: AtomicU64,
     is_peer: AtomicBool,
@@ -40,6 +44,10 @@ pub struct Client {
 impl Client {
     pub fn get_name(&self) -> String {
         self.name.lock().clone()
+    }
+
+    pub fn get_user_name(&self) -> Option<String> {
+        Some(self.access.lock().as_ref()?.get_name().to_owned())
     }
 
     /// Shortens `name`, and makes it one word of printable text.
@@ -78,7 +86,8 @@ impl fmt::Display for Client {
             self.id,
             self.address,
             self.get_name()
-        )
+        )?;
+        (self.get_user_name()).map_or(Ok(()), |user| write!(formatter, " user={user}"))
     }
 }
 
@@ -166,6 +175,21 @@ impl Clients {
         }
     }
 
+    /// Closes the connections whose secret is no longer valid in `database`.
+    pub fn close_revoked_users(&self, database: &Database) {
+        let clients: Vec<Arc<Client>> = self.by_id.lock().values().cloned().collect();
+        for client in clients {
+            // Under the lock, so that the users are not older than the access.
+            let update =
+                |access| update_access(access, database.load_view().get_schema().get_users());
+            let result = client.access.lock().as_mut().map(update);
+            if let Some(Err(error)) = result {
+                tracing::info!(%client, reason = error.message, "closing a connection");
+                client.close_connection();
+            }
+        }
+    }
+
     /// Returns a slot for a new connection, or `None` if the whole reserve is executing commands.
     pub async fn admit_connection(self: &Arc<Self>, address: SocketAddr) -> Option<Slot> {
         let (permit, is_in_reserve) = self.acquire_permit().await?;
@@ -175,6 +199,7 @@ impl Clients {
             address,
             name: Mutex::default(),
             grant: Mutex::default(),
+            access: Mutex::default(),
             accept_time: Instant::now(),
             request_count: AtomicU64::new(0),
             is_peer: AtomicBool::new(false),

@@ -73,6 +73,31 @@ const COMMANDS: &[(&str, &str)] = &[
         "feed.read",
         "cursor [LIMIT n] [WAIT ms]: returns the transactions that committed after a cursor",
     ),
+    (
+        "user.create",
+        "id name: creates a user, and returns its secret",
+    ),
+    (
+        "user.rotate",
+        "id name [GRACE duration]: replaces the secret of a user, and returns the new one",
+    ),
+    (
+        "user.grant",
+        "id name READ|INSERT|WRITE|MANAGE [table [PREFIX p]]: gives a user a right",
+    ),
+    (
+        "user.revoke",
+        "id name READ|INSERT|WRITE|MANAGE [table [PREFIX p]]: takes a right from a user",
+    ),
+    (
+        "user.drop",
+        "id name: drops a user, and closes its connections",
+    ),
+    ("user.list", "lists the users and their grants"),
+    (
+        "user.whoami",
+        "returns the user of the connection, or null for a role",
+    ),
     ("db.digest", "[AT lsn]: hashes all stored data"),
     (
         "db.digestrange",

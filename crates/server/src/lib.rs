@@ -41,6 +41,7 @@ mod snapshots;
 mod table_repair;
 mod table_sizes;
 mod transport;
+mod user_secrets;
 mod waiter_count;
 mod watchdog;
 mod write_stall;
@@ -225,6 +226,7 @@ pub fn run_server(mut options: ServeOptions, hooks: ServerHooks) -> Result<(), S
             never = http::serve_http(http_listener, &context) => match never {},
             never = context.read_admission.control_limit(&node) => match never {},
             never = context.write_stall.sample_writes() => match never {},
+            never = user_secrets::close_revoked_connections(&context) => match never {},
             never = context.expire_snapshots() => match never {},
             never = reloader.serve_reloads(&context, &connector, hooks.reload_options) => match never {},
             never = table_repair::repair_tables(&context, &connector) => match never {},

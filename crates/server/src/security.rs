@@ -19,7 +19,7 @@ use crate::ServerError;
 use crate::certificate::Certificate;
 
 /// The user name that stock clients send when they are given only a password.
-const DEFAULT_USER: &[u8] = b"default";
+pub const DEFAULT_USER: &[u8] = b"default";
 
 /// The TLS and password settings of a node.
 #[derive(Clone, Debug, clap::Args)]
@@ -55,7 +55,7 @@ pub struct SecurityOptions {
     pub tls_ca: Option<PathBuf>,
 }
 
-/// What a connection may do. Each role includes the ones before it.
+/// What a connection may do. Each role includes the ones before it. A named user has `Write`, within its grants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Role {
     Unauthenticated,
@@ -85,6 +85,7 @@ impl Role {
             | CommandKind::ListTableSizes
             | CommandKind::OpenSnapshot
             | CommandKind::CloseSnapshot
+            | CommandKind::GetUserName
             | CommandKind::Info
             | CommandKind::DescribeRole
             | CommandKind::QuerySentinel
@@ -105,6 +106,8 @@ impl Role {
             | CommandKind::AddImportPart
             | CommandKind::AbortImport => Self::Write,
             CommandKind::DropSchemaObject
+            | CommandKind::ChangeUser
+            | CommandKind::ListUsers
             | CommandKind::Digest
             | CommandKind::DigestRange
             | CommandKind::PinView

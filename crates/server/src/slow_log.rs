@@ -65,6 +65,7 @@ impl SlowLog {
             client_address: client.address.to_string(),
             client_name: client.get_name(),
         };
+        (entry.words).extend(client.get_user_name().map(|user| format!("user={user}")));
         let mut entries = self.entries.lock();
         entry.id = entries.front().map_or(0, |newest| newest.id + 1);
         entries.push_front(entry);

@@ -5,13 +5,16 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
-use waybill_engine::{Database, View};
+use waybill_engine::{Access, Database, View};
 use waybill_protocol::{Error, ErrorCode};
 
 const MAX_SNAPSHOT_COUNT: usize = 1024;
+const MAX_USER_SNAPSHOT_COUNT: usize = 128;
 
 struct Snapshot {
     view: Arc<View>,
+    /// The user that has opened it.
+    owner: Option<String>,
     /// A re-seed replaces the database and removes the files of its views.
     database: Weak<Database>,
     last_use_time: Instant,
@@ -33,8 +36,21 @@ impl Snapshots {
         view: Arc<View>,
         database: &Arc<Database>,
         initial_lag: Duration,
+        owner: Option<String>,
     ) -> Result<u64, Error> {
         let mut snapshots = self.0.lock();
+        if let Some(name) = &owner
+            && snapshots
+                .values()
+                .filter(|other| other.owner == owner)
+                .count()
+                == MAX_USER_SNAPSHOT_COUNT
+        {
+            let message = format_args!(
+                "user {name} has {MAX_USER_SNAPSHOT_COUNT} open snapshots, which is the limit"
+            );
+            return Err(Error::new(ErrorCode::TryAgain, message));
+        }
         if snapshots.len() == MAX_SNAPSHOT_COUNT {
             let message =
                 format_args!("{MAX_SNAPSHOT_COUNT} snapshots are open, which is the limit");
@@ -45,6 +61,7 @@ impl Snapshots {
             id,
             Snapshot {
                 view,
+                owner,
                 database: Arc::downgrade(database),
                 last_use_time: Instant::now(),
                 open_time: Instant::now(),
@@ -73,6 +90,18 @@ impl Snapshots {
             snapshot.view.clone(),
             snapshot.initial_lag.saturating_add(age),
         ))
+    }
+
+    /// Fails as for an unknown snapshot unless the user with `access`, if there is one, has opened it.
+    pub fn check_owner(&self, id: u64, access: Option<&Access>) -> Result<(), Error> {
+        let is_owner = |access: &Access| {
+            (self.0.lock().get(&id))
+                .is_some_and(|snapshot| snapshot.owner.as_deref() == Some(access.get_name()))
+        };
+        match access.is_none_or(is_owner) {
+            true => Ok(()),
+            false => Err(reject_unknown_snapshot(id)),
+        }
     }
 
     pub fn close(&self, id: u64) -> Result<(), Error> {

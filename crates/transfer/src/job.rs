@@ -30,6 +30,8 @@ pub struct Job {
     pub required_columns: Vec<String>,
     /// The LSN since which `table` has had its columns. Only an import knows it.
     pub columns_version: Lsn,
+    /// The start of the keys of the user's receipts, or empty for a role. Only an import knows it.
+    pub receipt_prefix: String,
     pub file: PathBuf,
     /// What the manifest of the file says. Only an import knows it.
     pub exported_row_count: Option<u64>,
@@ -50,6 +52,7 @@ impl Job {
             table,
             required_columns: Vec::new(),
             columns_version: 0,
+            receipt_prefix: String::new(),
             file: file.to_owned(),
             exported_row_count: None,
         }

@@ -37,6 +37,7 @@ from waybill.query import Get, Query, ReadReply, Scan
 from waybill.snapshot import Snapshot
 from waybill.table import Key, Row, Table
 from waybill.transaction import CommitResult, Comparison, Transaction
+from waybill.users import Grant, User
 
 __all__ = [
     "AddColumn",
@@ -61,6 +62,7 @@ __all__ = [
     "Fill",
     "Find",
     "Get",
+    "Grant",
     "Import",
     "Index",
     "IneligibleNodeError",
@@ -81,6 +83,7 @@ __all__ = [
     "Snapshot",
     "Table",
     "Transaction",
+    "User",
     "Value",
     "WaybillError",
 ]

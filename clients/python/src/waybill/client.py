@@ -22,6 +22,7 @@ from waybill.session import Session
 from waybill.snapshot import Snapshot
 from waybill.table import Key, Row, T, Table, encode_key
 from waybill.transaction import CommitResult, Transaction
+from waybill.users import Right, User, encode_grant, list_users, request_secret
 
 PIPELINE_DEPTH = 1024
 """The number of commits that `Client.commit_many` sends before it waits."""
@@ -177,6 +178,44 @@ class Client:
         """Deletes the rows of `table` whose version is below `lsn`."""
         arguments = [table.encoded_name, b"BEFORE", b"%d" % lsn]
         return self._session.execute_commit(b"TABLE.EXPIRE", None, arguments)
+
+    def create_user(self, user: str) -> str:
+        """Creates a user without grants, and returns its secret, which is its password."""
+        return request_secret(self._session, user, None)
+
+    def rotate_secret(self, user: str, grace_period: timedelta = timedelta()) -> str:
+        """Returns a new secret. The earlier ones stay valid for at most `grace_period`."""
+        return request_secret(self._session, user, grace_period)
+
+    def grant_right(
+        self,
+        user: str,
+        right: Right,
+        table: Table[Any] | str | None = None,
+        prefix: Key | None = None,
+    ) -> int:
+        """Gives `user` a right on all tables, on `table`, or on its keys with `prefix`."""
+        arguments = encode_grant(user, right, table, prefix)
+        return self._session.execute_schema_command(b"USER.GRANT", arguments)
+
+    def revoke_right(
+        self,
+        user: str,
+        right: Right,
+        table: Table[Any] | str | None = None,
+        prefix: Key | None = None,
+    ) -> int:
+        """Takes a right on all those rows. Fails if another grant would keep it on some."""
+        arguments = encode_grant(user, right, table, prefix)
+        return self._session.execute_schema_command(b"USER.REVOKE", arguments)
+
+    def drop_user(self, user: str) -> int:
+        """Drops a user, which closes its connections."""
+        return self._session.execute_schema_command(b"USER.DROP", [user.encode()])
+
+    def list_users(self) -> list[User]:
+        """Returns the users that the primary has."""
+        return list_users(self._session)
 
     def commit(self, transaction: Transaction, commit_id: Key | None = None) -> int:
         """Applies `transaction` exactly once, and returns its LSN when it is durable.

@@ -192,7 +192,9 @@ class Committer:
             outcome.is_ambiguous |= identity.is_repeated
             if _has_code(error, "COMMITTED"):
                 continue
-            if _has_code(error, "CONFLICT") or _has_code(error, "ERR"):
+            # The primary checks the grants for an operation after it has looked the id up.
+            lacks_grant = str(error).startswith("NOPERM operation=")
+            if _has_code(error, "CONFLICT") or _has_code(error, "ERR") or lacks_grant:
                 if outcome.is_ambiguous:
                     rejections.append((identity, outcome))
             elif outcome.is_ambiguous or identity.is_from_caller or _has_code(error, "EXPIRED"):

@@ -172,6 +172,8 @@ class FeedTransaction:
     changes: list[Change]
     is_complete: bool
     """`False` if more changes of this transaction start the next page."""
+    user: str | None = None
+    """The named user that has sent the commit, or `None` for a role."""
 
 
 def _decode_change(kind: bytes, encoded_table: bytes, *fields: Any) -> Change:
@@ -206,10 +208,11 @@ def _decode_change(kind: bytes, encoded_table: bytes, *fields: Any) -> Change:
 
 
 def _decode_transaction(reply: Any) -> FeedTransaction:
-    lsn, unix_time_us, commit_id, changes, is_complete = reply
+    lsn, unix_time_us, commit_id, changes, is_complete, user = reply
     commit_time = UNIX_EPOCH + timedelta(microseconds=unix_time_us)
     changes = [_decode_change(*change) for change in changes]
-    return FeedTransaction(lsn, commit_time, commit_id, changes, bool(is_complete))
+    user = user and user.decode()
+    return FeedTransaction(lsn, commit_time, commit_id, changes, bool(is_complete), user)
 
 
 class ChangeFeed:
@@ -266,6 +269,6 @@ class ChangeFeed:
 
     def _request_page(self, policy: ReadPolicy, change_limit: int = CHANGE_LIMIT) -> Any:
         wait_ms = policy.wait_timeout * 1000
-        options = (b"EPOCH", b"LIMIT", b"%d" % change_limit, b"WAIT", b"%d" % wait_ms)
+        options = (b"EPOCH", b"USERS", b"LIMIT", b"%d" % change_limit, b"WAIT", b"%d" % wait_ms)
         request = encode_command((b"FEED.READ", self.cursor.encode(), *self._filter, *options))
         return self._router.execute_read(request, policy)[0]

@@ -63,7 +63,7 @@ class Transaction:
         return self._add_operation(b"MERGE", table, key, _encode_assignments(table, columns))
 
     def fill(self, table: Table[Any], key: Key, /, **columns: Value) -> Transaction:
-        """Sets those of `columns` that are null. A row that is absent or has none stays as it is."""
+        """Sets those of `columns` that are null. A row that is absent or has none is unchanged."""
         return self._add_operation(b"FILL", table, key, table.encode_columns(columns.items()))
 
     def increment(

@@ -330,3 +330,45 @@ async fn slow_import_resends_a_lost_part_before_its_window_is_full() {
     let is_first_part = |request: &&String| request.starts_with("IMPORT.PART 5 0 ");
     assert_eq!(requests.iter().filter(is_first_part).count(), 2);
 }
+
+#[tokio::test]
+async fn secret_whose_reply_is_lost_is_replaced() {
+    let script = [
+        DISCONNECT,
+        "-COMMITTED lsn=5: it has committed",
+        "$6\r\nsecret",
+    ];
+    let primary = MockNode::start("primary", &script).await;
+    let client = Client::connect([&primary.address]).await.unwrap();
+    assert_eq!(
+        client.create_user("depot").await.unwrap().expose_secret(),
+        b"secret"
+    );
+    let requests = primary.get_requests();
+    assert!(
+        requests[0].starts_with("USER.CREATE ") && requests[0] == requests[1],
+        "{requests:?}"
+    );
+    assert!(
+        requests[2].starts_with("USER.ROTATE ")
+            && requests[2].ends_with("VERSION 5 depot GRACE 0ms"),
+        "{requests:?}"
+    );
+}
+
+#[tokio::test]
+async fn missing_grant_is_a_rejection_also_under_the_id_of_the_caller() {
+    let primary = MockNode::start(
+        "primary",
+        &["-NOPERM operation=0: no grant", "-NOPERM no role"],
+    )
+    .await;
+    let client = Client::connect([&primary.address]).await.unwrap();
+    for is_ambiguous in [false, true] {
+        let error = client
+            .commit_with_id("id", &build_transaction())
+            .await
+            .unwrap_err();
+        assert_eq!(error.is_ambiguous(), is_ambiguous, "{error}");
+    }
+}

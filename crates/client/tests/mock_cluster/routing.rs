@@ -9,7 +9,7 @@ use waybill_client::{Client, ClientOptions, Error, ErrorCode, Row};
 use crate::mock::{DISCONNECT, EMPTY_READ, HANG, MockNode, PAUSE, build_transaction};
 
 const EMPTY_PAGE: &str = "*2\r\n$1\r\n3\r\n*0";
-const FULL_PAGE: &str = "*2\r\n$1\r\n4\r\n*1\r\n*5\r\n:4\r\n:0\r\n$-1\r\n*0\r\n:1";
+const FULL_PAGE: &str = "*2\r\n$1\r\n4\r\n*1\r\n*6\r\n:4\r\n:0\r\n$-1\r\n*0\r\n:1\r\n$-1";
 const SNAPSHOT: &str = "*2\r\n:9\r\n:5";
 /// Only bounds a hung test.
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);

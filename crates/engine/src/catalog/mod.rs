@@ -24,10 +24,11 @@ pub(crate) use self::plan::SchemaPlan;
 pub(crate) use self::postcard_layout::PostcardCatalog;
 pub(crate) use self::stored::StoredCatalog;
 pub use self::table::{ColumnId, Table};
+use crate::Users;
 use crate::format::FormatError;
 use crate::format::schema::SchemaChange;
 
-/// The set of tables at one LSN.
+/// The tables and the users at one LSN.
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
     /// The highest version of any name.
@@ -44,6 +45,7 @@ pub struct Catalog {
     drop_versions: VecDeque<(Arc<[u8]>, Lsn)>,
     /// The version of each name that is not that of a table and not in `drop_versions`.
     default_version: Lsn,
+    users: Arc<Users>,
     /// The tables by the hash of their name. Built on first use after a change.
     name_index: OnceLock<Arc<HashTable<Arc<Table>>>>,
 }
@@ -53,6 +55,12 @@ impl Catalog {
     #[inline]
     pub fn get_version(&self) -> Lsn {
         self.version
+    }
+
+    /// Returns the users.
+    #[inline]
+    pub fn get_users(&self) -> &Users {
+        &self.users
     }
 
     /// Returns the table called `name`.
@@ -145,6 +153,10 @@ impl Catalog {
                 Some(&id) => _ = self.change_table(id, lsn)?,
                 None => self.record_drop(name, lsn),
             },
+            SchemaChange::ChangeUser(change) => {
+                Arc::make_mut(&mut self.users).apply_change(change, lsn);
+                return Some(());
+            }
             SchemaChange::ExpireRows(id, expiry_lsn) => {
                 return (self.tables.contains_key(id) && *expiry_lsn <= lsn).then_some(());
             }

@@ -9,6 +9,7 @@ use super::table::TableColumn;
 use super::{Catalog, Table};
 use crate::format::FormatError;
 use crate::format::schema::{StoredColumn, StoredIndex, decode_key_prefix_length, decode_log_mode};
+use crate::users::{StoredUsers, Users};
 
 #[derive(Clone, Message)]
 pub(crate) struct StoredCatalog {
@@ -24,6 +25,8 @@ pub(crate) struct StoredCatalog {
     drop_versions: Vec<StoredDropVersion>,
     #[prost(uint64, tag = "6")]
     default_version: u64,
+    #[prost(message, optional, tag = "7")]
+    users: Option<StoredUsers>,
 }
 
 #[derive(Clone, Message)]
@@ -161,6 +164,7 @@ impl From<&Catalog> for StoredCatalog {
             dropped_tables: catalog.dropped_tables.iter().map(Into::into).collect(),
             drop_versions: drop_versions.collect(),
             default_version: catalog.default_version,
+            users: catalog.users.to_stored(),
         }
     }
 }
@@ -178,6 +182,13 @@ impl TryFrom<StoredCatalog> for Catalog {
             last_table_id: stored.last_table_id,
             drop_versions: (drop_versions.map(|entry| (entry.name.into(), entry.lsn))).collect(),
             default_version: stored.default_version,
+            users: Arc::new(
+                stored
+                    .users
+                    .map(Users::try_from)
+                    .transpose()?
+                    .unwrap_or_default(),
+            ),
             ..Self::default()
         };
         catalog.with_decoded_tables(

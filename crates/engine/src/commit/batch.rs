@@ -14,8 +14,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::action::{BoundAction, bind_action};
 use super::budget::Reservation;
 use super::recent_writes::RowImage;
+use super::rights::{Author, check_writer};
 use super::speculation::{Reuse, RowEffect};
 use super::{ClientId, Span};
+use crate::UserRequest;
 use crate::catalog::Catalog;
 use crate::commit_ids::{ID_TABLE, IdKey, get_conflict_key, get_id_key};
 use crate::disk_space::ReserveAccess;
@@ -31,6 +33,7 @@ const LINEAR_SEARCH_ROW_COUNT: usize = 16;
 #[derive(Debug, Default)]
 pub struct CommitBatch {
     pub(super) client_id: ClientId,
+    pub(super) author: Option<Author>,
     pub(super) arena: Vec<u8>,
     pub(super) commits: Vec<Commit>,
     pub(super) operations: Vec<BoundOperation>,
@@ -92,6 +95,7 @@ pub(super) enum CommitBody {
     Transaction(Transaction),
     Resolve,
     Schema(Box<SchemaCommand>),
+    User(Box<UserRequest>),
 }
 
 #[derive(Debug)]
@@ -235,16 +239,29 @@ impl CommitBatch {
     /// Adds a `COMMIT`. One that publishes an import waits until the import is staged, and later
     /// batches can overtake it.
     pub fn add_commit(&mut self, catalog: &Catalog, id: Option<&[u8]>, operations: Arguments<'_>) {
-        if self.commits.is_empty() {
-            self.arena.reserve(2048);
-            self.operations.reserve(8);
-            self.rows.reserve(8);
-        }
+        self.reserve_lists();
         let fingerprint = operations.get_fingerprint();
         let body = self
             .bind_transaction(catalog, operations)
             .map(CommitBody::Transaction);
         self.push_commit(id, fingerprint, body);
+    }
+
+    #[inline]
+    pub(super) fn reserve_lists(&mut self) {
+        if self.arena.is_empty() {
+            self.arena.reserve(2048);
+            self.operations.reserve(8);
+            self.rows.reserve(8);
+        }
+    }
+
+    /// Adds a command that changes a user.
+    pub fn add_user_command(&mut self, request: UserRequest) {
+        let command = request.command.clone();
+        let body = Ok(CommitBody::User(request.into()));
+        self.push_commit(command.id.as_deref(), command.fingerprint, body);
+        self.set_after_lsn(command.after_lsn);
     }
 
     /// Adds a `COMMIT.RESOLVE`.
@@ -330,7 +347,7 @@ impl CommitBatch {
         match body {
             CommitBody::Schema(command) if command.action.is_drop() => true,
             _ if access == ReserveAccess::Drops => false,
-            CommitBody::Resolve => access == ReserveAccess::All,
+            CommitBody::Resolve | CommitBody::User(_) => access == ReserveAccess::All,
             CommitBody::Schema(command) => matches!(command.action, SchemaAction::ExpireRows(_)),
             CommitBody::Transaction(Transaction {
                 import: None,
@@ -349,6 +366,7 @@ impl CommitBatch {
         fingerprint: u64,
         body: Result<CommitBody, Error>,
     ) {
+        let seed = self.get_access().map_or(0, |access| access.id_seed);
         let id = id.map(|id| CommitId {
             text: Span::append(&mut self.arena, id),
             fingerprint: match body {
@@ -356,7 +374,12 @@ impl CommitBatch {
                 _ => fingerprint.max(1).to_le_bytes(),
             },
             after_lsn: Lsn::MAX,
-            row: RowSlot::new(&mut self.arena, ID_TABLE, &get_id_key(id), RowDemand::Value),
+            row: RowSlot::new(
+                &mut self.arena,
+                ID_TABLE,
+                &get_id_key(id, seed),
+                RowDemand::Value,
+            ),
             conflict: None,
         });
         self.commits.push(Commit { id, body });
@@ -385,9 +408,12 @@ impl CommitBatch {
                 key,
                 action,
             } = arguments.take_operation(index)?;
-            let (table, action) = catalog
+            let bound = catalog
                 .find_table(table_name)
-                .and_then(|table| Ok((table, bind_action(table, action, &mut self.arena)?)))
+                .and_then(|table| Ok((table, bind_action(table, action, &mut self.arena)?)));
+            let (table, action) = self
+                .authorize_action(table_name, key, bound.as_ref().ok().map(|bound| bound.1))
+                .and(bound)
                 .map_err(|error| error.at_row(index, table_name, key))?;
             if let BoundAction::If { skip_count, .. } = action {
                 furthest_skip = furthest_skip.max((index + skip_count as usize, index));
@@ -398,6 +424,7 @@ impl CommitBatch {
             self.operations.push(BoundOperation { row_index, action });
             index += 1;
         }
+        self.get_access().map_or(Ok(()), check_writer)?;
         if furthest_skip.0 >= index {
             let error = Error::invalid("IF skips more operations than follow it");
             return Err(error.at_operation(furthest_skip.1));

@@ -274,7 +274,12 @@ impl InsertGuards {
     }
 
     /// Fails if the import must not commit.
-    pub fn check_import(&self, import_id: Lsn, catalog: &Catalog) -> Result<(), Error> {
+    pub fn check_import(
+        &self,
+        import_id: Lsn,
+        catalog: &Catalog,
+        access: Option<&crate::Access>,
+    ) -> Result<(), Error> {
         let get_name = |id| {
             catalog
                 .get_table(id)
@@ -287,7 +292,7 @@ impl InsertGuards {
             .and_then(|guard| guard.conflict.as_ref())
         {
             None => Ok(()),
-            Some(Conflict::Duplicate(duplicate)) => Err(duplicate.create_error(catalog)),
+            Some(Conflict::Duplicate(duplicate)) => Err(duplicate.create_error(catalog, access)),
             Some(Conflict::Row(table, key)) => Err(Error::new(
                 ErrorCode::Conflict,
                 "the row exists",

@@ -1,10 +1,11 @@
 //! The primary's open imports: validates their parts and paces them into the log.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use waybill_protocol::limits::MAX_MERGED_VALUE_BYTES;
-use waybill_protocol::{Arguments, Error, ErrorCode, LogMode, Operation, RowAction};
+use waybill_protocol::{Arguments, Error, ErrorCode, LogMode, Operation, Right, RowAction};
 use waybill_store::{EntryValue, TableId};
 use waybill_wal::{BatchBuilder, Lsn};
 
@@ -16,6 +17,7 @@ use super::import_entries::encode_imported_entries;
 use super::import_inserts::{InsertGuards, PartInserts};
 use super::recent_writes::RecentWrites;
 use super::{Completion, Outcome, SequencerInput};
+use crate::Access;
 use crate::catalog::{Catalog, ColumnId, Table};
 use crate::format::operand::Operand;
 use crate::format::patch::decode_patch;
@@ -25,6 +27,7 @@ use crate::pipeline::LOG_OFFSET_TOLERANCE_BYTES;
 use crate::replay::MAX_STAGING_BACKLOG_BYTES;
 
 const MAX_OPEN_IMPORT_COUNT: usize = 512;
+const MAX_USER_IMPORT_COUNT: usize = 16;
 /// Limit on the parts of all open imports together, each of which costs 8 bytes of memory.
 const MAX_PART_COUNT: usize = 4 << 20;
 /// Limit on the pairs of an open import and a table, each of which has a memtable or a file.
@@ -51,12 +54,24 @@ pub struct ImportPart {
     tables: BTreeSet<TableId>,
     tables_with_operands: BTreeSet<TableId>,
     pub(crate) inserts: PartInserts,
+    access: Option<Arc<Access>>,
 }
 
 impl ImportPart {
     /// Validates and encodes the operations of a part.
     pub fn encode(
         catalog: &Catalog,
+        import_id: u64,
+        part_index: u32,
+        operations: Arguments<'_>,
+    ) -> Result<Self, Error> {
+        Self::encode_with_access(catalog, None, import_id, part_index, operations)
+    }
+
+    /// As [`Self::encode`], for a user if `access` is given.
+    pub fn encode_with_access(
+        catalog: &Catalog,
+        access: Option<Arc<Access>>,
         import_id: u64,
         part_index: u32,
         mut operations: Arguments<'_>,
@@ -72,6 +87,13 @@ impl ImportPart {
                 action,
             } = operations.take_operation(row_count)?;
             let encode_record = || -> Result<TableId, Error> {
+                if let Some(access) = &access {
+                    let right = match action {
+                        RowAction::Insert(_) | RowAction::PutIfAbsent(_) => Right::Insert,
+                        _ => Right::Write,
+                    };
+                    access.check_key(right, table_name, key)?;
+                }
                 let table = catalog.find_table(table_name)?;
                 inserts.add_operation(table.id, key, &action);
                 row.clear();
@@ -101,6 +123,7 @@ impl ImportPart {
             tables,
             tables_with_operands,
             inserts: PartInserts::default(),
+            access,
         };
         part.update_index_entries(catalog, &mut inserts)?;
         Ok(Self { inserts, ..part })
@@ -206,6 +229,8 @@ fn check_merged_ids(table: &Table, ids: impl Iterator<Item = ColumnId>) -> Resul
 }
 
 struct OpenImport {
+    /// The user that has begun it.
+    owner: Option<String>,
     summary: ChainSummary,
     part_fingerprints: Vec<u64>,
     tables: BTreeSet<TableId>,
@@ -241,7 +266,7 @@ pub struct OpenImports {
 fn reject_unknown_import(import_id: u64) -> Error {
     Error::invalid(format_args!(
         "import {import_id} is not open: it never began, has committed, or was aborted by a \
-         client, a restart or change of the primary, a dropped table, damaged log, its timeout or \
+         client, a restart or change of the primary, a dropped table, a revocation, damaged log, its timeout or \
          its log limit"
     ))
 }
@@ -279,7 +304,20 @@ impl OpenImports {
         builder: &mut BatchBuilder,
         now: Duration,
         start_offset: u64,
+        access: Option<&Access>,
     ) -> Result<Outcome, Error> {
+        let owner = access.map(|access| access.get_name().to_owned());
+        if let Some(access) = access {
+            access.check_any_row(Right::Insert)?;
+            let imports = self.imports.values().filter(|import| import.owner == owner);
+            if imports.count() == MAX_USER_IMPORT_COUNT {
+                let name = access.get_name();
+                let message = format_args!(
+                    "user {name} has {MAX_USER_IMPORT_COUNT} open imports, which is the limit"
+                );
+                return Err(Error::new(ErrorCode::TryAgain, message));
+            }
+        }
         if self.imports.len() == MAX_OPEN_IMPORT_COUNT {
             let message =
                 format_args!("{MAX_OPEN_IMPORT_COUNT} imports are open, which is the limit");
@@ -287,6 +325,7 @@ impl OpenImports {
         }
         let import_id = Payload::ImportBegin.append_to(builder);
         let import = OpenImport {
+            owner,
             summary: ChainSummary::new(builder.get_last()),
             part_fingerprints: Vec::new(),
             tables: BTreeSet::new(),
@@ -298,6 +337,14 @@ impl OpenImports {
         };
         self.imports.insert(import_id, import);
         Ok(Outcome::ImportOpened(import_id))
+    }
+
+    /// Fails as for an unknown import unless `access` is that of its user, or both have none.
+    pub fn check_owner(&self, import_id: u64, access: Option<&Access>) -> Result<(), Error> {
+        match self.imports.get(&import_id) {
+            Some(import) if import.owner.as_deref() == access.map(Access::get_name) => Ok(()),
+            _ => Err(reject_unknown_import(import_id)),
+        }
     }
 
     /// Counts `part` as received. A repeated part loses its records.
@@ -314,6 +361,13 @@ impl OpenImports {
             part_index,
             ..
         } = *part;
+        self.check_owner(import_id, part.access.as_deref())?;
+        if let Some(access) = &part.access
+            && (catalog.get_users().renew_access(access)?).is_revoked_since(access.version)
+        {
+            let message = "the grants of the user have changed while the part waited";
+            return Err(Error::new(ErrorCode::TryAgain, message));
+        }
         let total_part_count: usize = self
             .imports
             .values()
@@ -506,6 +560,12 @@ impl OpenImports {
     pub fn abort_imports_into(&mut self, builder: &mut BatchBuilder, table: TableId) {
         self.abort_matching(builder, "its table was dropped", |import| {
             import.tables.contains(&table)
+        });
+    }
+
+    pub fn abort_imports_of(&mut self, builder: &mut BatchBuilder, user: &str) {
+        self.abort_matching(builder, "its user has lost a grant", |import| {
+            import.owner.as_deref() == Some(user)
         });
     }
 

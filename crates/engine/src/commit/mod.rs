@@ -21,6 +21,7 @@ mod rebind;
 mod recent_rows;
 mod recent_writes;
 mod returns;
+mod rights;
 mod sequencer;
 mod speculation;
 mod submission;

@@ -2,6 +2,7 @@
 
 mod indexes;
 mod schema;
+mod users;
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
@@ -350,11 +351,20 @@ impl Sequencer {
                 outcomes
             }
             WriteRequest::BeginImport => {
-                vec![
-                    input
-                        .check_disk_space()
-                        .and_then(|()| self.imports.begin(builder, input.now, self.log_offset)),
-                ]
+                vec![input.check_disk_space().and_then(|()| {
+                    self.imports
+                        .begin(builder, input.now, self.log_offset, None)
+                })]
+            }
+            WriteRequest::BeginUserImport(access) => {
+                let renewal = self.catalog.get_users().renew_access(&access);
+                vec![input.check_disk_space().and(renewal).and_then(|access| {
+                    (self.imports).begin(builder, input.now, self.log_offset, Some(&access))
+                })]
+            }
+            WriteRequest::AbortUserImport(import_id, access) => {
+                let result = self.imports.check_owner(import_id, Some(&access));
+                vec![result.and_then(|()| self.imports.abort(builder, import_id))]
             }
             WriteRequest::AddImportPart(mut part) => {
                 match input.check_disk_space().and_then(|()| {
@@ -441,6 +451,7 @@ impl Sequencer {
             return Err(Error::new(ErrorCode::Expired, message));
         }
         let body = commit.body.as_ref().map_err(Error::clone)?;
+        batch.authorize_commit(body, &self.catalog)?;
         if let (Some(id), CommitBody::Transaction(transaction)) = (&commit.id, body)
             && let Some(conflict) = (self.conflicts).find_conflict(
                 id,
@@ -461,6 +472,7 @@ impl Sequencer {
             unix_time_us: input.unix_time.as_micros() as u64,
             uptime_ms: self.uptime_ms,
             id: logged_id.map(|id| (id.text.get_bytes(&batch.arena), &id.fingerprint)),
+            user: batch.get_user_name(),
             ..CommitHeader::default()
         };
         let lsn = match body {
@@ -483,6 +495,12 @@ impl Sequencer {
             }
             CommitBody::Resolve => append_commit(&mut self.builder, header, &[]).1,
             CommitBody::Schema(command) => self.commit_schema_command(input, command, header)?,
+            CommitBody::User(request) => {
+                if let Some(lsn) = self.catalog.get_users().find_repetition(&request.command)? {
+                    return Ok(Outcome::Committed(lsn));
+                }
+                self.commit_user_command(input, request, header)?
+            }
         };
         let values = match body {
             CommitBody::Transaction(_) => self.executor.get_returned_values(),
@@ -524,10 +542,17 @@ impl Sequencer {
         }
         let mut import = None;
         if let Some((import_id, part_count)) = transaction.import {
-            self.imports
-                .check_complete(import_id, part_count, input.now)
+            (self.imports.check_owner(import_id, batch.get_access()))
+                .and_then(|()| {
+                    self.imports
+                        .check_complete(import_id, part_count, input.now)
+                })
                 .map_err(|error| error.at_operation(0))?;
-            (self.imports.insert_guards).check_import(import_id, &self.catalog)?;
+            (self.imports.insert_guards).check_import(
+                import_id,
+                &self.catalog,
+                batch.get_access(),
+            )?;
             let staged = input.import_stager.find_staged_import(import_id);
             let (summary, view) = staged.expect("the commit has waited for the staging");
             (header.import, import) = (Some(summary), Some(view));

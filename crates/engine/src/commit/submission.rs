@@ -1,12 +1,14 @@
 //! A write on its way from a connection to the sequencer.
 
+use std::sync::Arc;
+
 use waybill_prefetch::prefetch_lines;
 use waybill_protocol::Error;
 use waybill_wal::Lsn;
 
 use super::completion::{OutcomeSender, Outcomes};
 use super::{CommitBatch, Completion, CompletionQueue, ImportPart, IndexWork, PendingOutcomes};
-use crate::ReturnedValues;
+use crate::{Access, ReturnedValues};
 
 /// The successful result of a write.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,6 +56,10 @@ pub enum WriteRequest {
     AddImportPart(ImportPart),
     /// `IMPORT.ABORT` with an import id.
     AbortImport(u64),
+    /// `IMPORT.BEGIN` of a user.
+    BeginUserImport(Arc<Access>),
+    /// `IMPORT.ABORT` of a user, which reaches only its own imports.
+    AbortUserImport(u64, Arc<Access>),
     /// A step of the primary's own build or sweep of an index.
     MaintainIndex(Box<IndexWork>),
 }
@@ -113,7 +119,10 @@ impl WriteRequest {
             Self::Commits(batch) => batch.get_size_bytes(),
             Self::AddImportPart(part) => part.get_size_bytes(),
             Self::MaintainIndex(work) => work.get_size_bytes(),
-            Self::BeginImport | Self::AbortImport(_) => 0,
+            Self::BeginImport
+            | Self::AbortImport(_)
+            | Self::BeginUserImport(_)
+            | Self::AbortUserImport(..) => 0,
         }
     }
 

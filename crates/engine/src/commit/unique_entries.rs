@@ -69,13 +69,14 @@ impl UniqueEntries {
     }
 
     /// Conflicts if another row has the values of `entry`. `read_row` returns a row of the indexed table
-    /// as the commit leaves it.
+    /// as the commit leaves it. The error names that row if `is_readable` accepts its key.
     pub fn add_entry(
         &mut self,
         state: SequencedState<'_>,
         index: &Index,
         entry: IndexEntry<'_>,
         read_row: impl FnOnce(&[u8]) -> Result<Option<Vec<u8>>, Error>,
+        is_readable: impl FnOnce(&[u8]) -> bool,
     ) -> Result<(), Error> {
         let map_key = (index.id, entry.key.to_vec());
         let owner = match self.owners.get(&map_key) {
@@ -86,9 +87,12 @@ impl UniqueEntries {
             && let Some(row) = read_row(&owner)?
             && index.is_entry_of_row(entry.key, &owner, &row, &mut Vec::new())
         {
+            let row = match is_readable(&owner) {
+                true => format!("the row {}", Quoted(&owner)),
+                false => "another row".into(),
+            };
             let message = format_args!(
-                "the row {} has the same values in the unique index {}",
-                Quoted(&owner),
+                "{row} has the same values in the unique index {}",
                 index.name
             );
             return Err(Error::new(ErrorCode::Conflict, message));

@@ -279,7 +279,7 @@ mod tests {
 
     #[test]
     fn segment_fills_completely_and_finds_each_id_also_when_stored() {
-        let create_probe = |index: usize| Probe::new(&get_id_key(&index.to_le_bytes()), 1, 1);
+        let create_probe = |index: usize| Probe::new(&get_id_key(&index.to_le_bytes(), 0), 1, 1);
         let slots = Slots::new(1);
         for index in 0..SLOTS_PER_SEGMENT {
             assert!(slots.insert(&create_probe(index), MAX_LSN_OFFSET - index as u64));

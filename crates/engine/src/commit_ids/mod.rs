@@ -33,7 +33,7 @@ use parking_lot::Mutex;
 use waybill_store::{IoMode, ReadError, Store, TableId};
 use waybill_vfs::StorageError;
 use waybill_wal::Lsn;
-use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use self::generation::Generation;
 use self::index::Slots;
@@ -57,9 +57,10 @@ const RETURN_TABLE: TableId = TableId::MAX - 2;
 /// The hash by which an id is remembered.
 pub(crate) type IdKey = [u8; 16];
 
+/// `seed` is that of the user, or 0, which gives the hash without a seed.
 #[inline]
-pub(crate) fn get_id_key(id: &[u8]) -> IdKey {
-    xxh3_128(id).to_le_bytes()
+pub(crate) fn get_id_key(id: &[u8], seed: u64) -> IdKey {
+    xxh3_128_with_seed(id, seed).to_le_bytes()
 }
 
 /// Returns the key of the conflict of an id with the operations that have `fingerprint`. The records

@@ -83,7 +83,7 @@ impl Fixture {
         let initial_count = self.commits.len();
         for &(lsn, id) in commits {
             self.writer
-                .add_id(&id.to_le_bytes(), lsn.to_le_bytes(), lsn);
+                .add_id(get_id_key(&id.to_le_bytes(), 0), lsn.to_le_bytes(), lsn);
             self.last_lsn = lsn;
         }
         self.writer.write_to(&mut self.store_writer, self.last_lsn);
@@ -113,7 +113,7 @@ impl Fixture {
     }
 
     fn find_lsn(&self, id: u32, mode: IoMode) -> Result<Option<Lsn>, ReadError> {
-        let record = (self.ids.open_reader()).find_id(&get_id_key(&id.to_le_bytes()), mode)?;
+        let record = (self.ids.open_reader()).find_id(&get_id_key(&id.to_le_bytes(), 0), mode)?;
         assert!(record.is_none_or(|record| record.fingerprint == record.lsn.to_le_bytes()));
         Ok(record.map(|record| record.lsn))
     }
@@ -241,7 +241,7 @@ fn ids_of_format_version_1_are_found_until_they_expire() {
     fixture.store_writer.create_table(ID_TABLE, options);
     fixture.store_writer.write_rows(&[RowWrite {
         table: ID_TABLE,
-        key: &get_id_key(&7_u32.to_le_bytes()),
+        key: &get_id_key(&7_u32.to_le_bytes(), 0),
         value: EntryValue::Put(&5_u64.to_le_bytes()),
         version: 5,
         commit_lsn: 5,

@@ -15,8 +15,8 @@ use super::generation::{Generation, GenerationBuilder};
 use super::index::{IDS_PER_SEGMENT, Slots};
 use super::record::{self, IdRecord, MAX_ROW_LSN_OFFSET};
 use super::{
-    CommitIds, GENERATION_TABLE, ID_TABLE, NextSlots, RECORD_TABLE, RETURN_TABLE, get_conflict_key,
-    get_id_key,
+    CommitIds, GENERATION_TABLE, ID_TABLE, IdKey, NextSlots, RECORD_TABLE, RETURN_TABLE,
+    get_conflict_key,
 };
 use crate::Catalog;
 
@@ -122,9 +122,9 @@ impl CommitIdWriter {
 
     /// Remembers the id of the commit at `lsn`, from the next [`Self::write_to`] on.
     #[inline]
-    pub fn add_id(&mut self, id: &[u8], fingerprint: [u8; 8], lsn: Lsn) {
+    pub fn add_id(&mut self, key: IdKey, fingerprint: [u8; 8], lsn: Lsn) {
         self.unwritten_records.push(IdRecord {
-            key: get_id_key(id),
+            key,
             fingerprint,
             lsn,
         });
@@ -141,14 +141,14 @@ impl CommitIdWriter {
     /// As [`Self::add_id`], for the conflict of the operation at `operation_index`.
     pub fn add_conflict(
         &mut self,
-        id: &[u8],
+        id_key: &IdKey,
         fingerprint: &[u8; 8],
         operation_index: u64,
         lsn: Lsn,
     ) {
         self.shared.conflict_end_lsn.store(lsn + 1, SeqCst);
         self.unwritten_records.push(IdRecord {
-            key: get_conflict_key(&get_id_key(id), fingerprint),
+            key: get_conflict_key(id_key, fingerprint),
             fingerprint: operation_index.to_le_bytes(),
             lsn,
         });

@@ -9,6 +9,7 @@ const HAS_ID: u8 = 1;
 const HAS_IMPORT: u8 = 2;
 const HAS_CHUNKS: u8 = 4;
 const HAS_CONFLICT: u8 = 8;
+const HAS_USER: u8 = 16;
 const IS_MAINTENANCE: u8 = 64;
 
 /// The fingerprint that `COMMIT.RESOLVE` logs for an id that must never commit.
@@ -197,6 +198,8 @@ pub struct CommitHeader<'a> {
     pub conflict_index: Option<u64>,
     /// Whether no client has sent the commit, which then changes only indexes.
     pub is_maintenance: bool,
+    /// The name of the user that has sent the commit. Each user has its own ids.
+    pub user: Option<&'a [u8]>,
 }
 
 impl<'a> CommitHeader<'a> {
@@ -212,7 +215,7 @@ impl<'a> CommitHeader<'a> {
     }
 
     /// An upper bound of the encoded length.
-    const MAX_BYTES: usize = 256;
+    const MAX_BYTES: usize = 320;
 
     #[inline]
     fn encode(&self, output: &mut Vec<u8>) {
@@ -225,7 +228,8 @@ impl<'a> CommitHeader<'a> {
                 } else {
                     0
                 }
-                | self.conflict_index.map_or(0, |_| HAS_CONFLICT),
+                | self.conflict_index.map_or(0, |_| HAS_CONFLICT)
+                | self.user.map_or(0, |_| HAS_USER),
         );
         output.extend_from_slice(&self.unix_time_us.to_le_bytes());
         append_varint(output, self.uptime_ms);
@@ -241,12 +245,17 @@ impl<'a> CommitHeader<'a> {
         if let Some(conflict_index) = self.conflict_index {
             append_varint(output, conflict_index);
         }
+        if let Some(user) = self.user {
+            append_bytes(output, user);
+        }
     }
 
     #[inline]
     fn decode(decoder: &mut Decoder<'a>) -> Result<Self, FormatError> {
         let flags = decoder.take_byte()?;
-        if flags & !(HAS_ID | HAS_IMPORT | HAS_CHUNKS | IS_MAINTENANCE | HAS_CONFLICT) != 0 {
+        if flags & !(HAS_ID | HAS_IMPORT | HAS_CHUNKS | IS_MAINTENANCE | HAS_CONFLICT | HAS_USER)
+            != 0
+        {
             return Err(FormatError::invalid(format_args!(
                 "unknown commit flags {flags:#04x}"
             )));
@@ -269,13 +278,16 @@ impl<'a> CommitHeader<'a> {
         if flags & HAS_CONFLICT != 0 {
             header.conflict_index = Some(decoder.take_varint()?);
         }
+        if flags & HAS_USER != 0 {
+            header.user = Some(decoder.take_bytes()?);
+        }
         Ok(header)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use waybill_protocol::limits::MAX_COMMIT_ID_BYTES;
+    use waybill_protocol::limits::{MAX_COMMIT_ID_BYTES, MAX_USER_NAME_BYTES};
 
     use super::*;
 
@@ -297,6 +309,7 @@ mod tests {
             }),
             conflict_index: Some(u64::MAX),
             is_maintenance: true,
+            user: Some(&[b'u'; MAX_USER_NAME_BYTES]),
         };
         let mut bytes = Vec::new();
         header.encode(&mut bytes);

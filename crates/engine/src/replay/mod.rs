@@ -23,7 +23,7 @@ use waybill_wal::{Frame, FrameBatch, LogPosition, Lsn};
 
 use crate::LoggedMembership;
 use crate::catalog::Catalog;
-use crate::commit_ids::CommitIdWriter;
+use crate::commit_ids::{CommitIdWriter, get_id_key};
 use crate::format::payload::{CommitHeader, EpochHeader, Payload};
 use crate::format::reader::RecordReader;
 use crate::format::record::Record;
@@ -353,9 +353,10 @@ impl Replayer {
             self.apply_record(Record::decode(&mut decoder)?, lsn, lsn)?;
         }
         if let Some((id, fingerprint)) = header.id {
+            let key = get_id_key(id, self.state.catalog.get_users().get_id_seed(header.user));
             match header.conflict_index {
-                None => self.id_writer.add_id(id, *fingerprint, lsn),
-                Some(index) => self.id_writer.add_conflict(id, fingerprint, index, lsn),
+                None => self.id_writer.add_id(key, *fingerprint, lsn),
+                Some(index) => self.id_writer.add_conflict(&key, fingerprint, index, lsn),
             }
         }
         // Such a commit does not show that clients could reach the primary, so it ages no id.
@@ -468,6 +469,7 @@ impl Replayer {
             | SchemaChange::RenameColumn(..)
             | SchemaChange::DropColumn(..)
             | SchemaChange::SetLogMode(..)
+            | SchemaChange::ChangeUser(_)
             | SchemaChange::RaiseVersion(_) => {}
             SchemaChange::ExpireRows(id, expiry_lsn) => {
                 self.writer.expire_rows(*id, *expiry_lsn, lsn)

@@ -124,7 +124,7 @@ impl FeedSink for CommitLsns {
 
     fn add_change(&mut self, _: Change<'_>) {}
 
-    fn end_transaction(&mut self, _: bool) {}
+    fn end_transaction(&mut self, _: bool, _: Option<&[u8]>) {}
 
     fn is_full(&self) -> bool {
         false

@@ -435,7 +435,7 @@ impl FeedSink for ChangeCounts {
         *self.0.last_mut().unwrap() += 1;
     }
 
-    fn end_transaction(&mut self, _: bool) {}
+    fn end_transaction(&mut self, _: bool, _: Option<&[u8]>) {}
 
     fn is_full(&self) -> bool {
         false

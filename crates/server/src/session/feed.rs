@@ -5,10 +5,14 @@ use std::io;
 use std::sync::Arc;
 
 use tokio::time::{Instant, timeout_at};
-use waybill_engine::{Change, FeedSink, Table, decode_patch};
-use waybill_protocol::{FeedCursor, FeedRequest, ProtocolVersion, ReplyWriter, UnsizedArray};
+use waybill_engine::{Change, Database, FeedSink, Table, decode_patch};
+use waybill_protocol::{
+    Error, FeedCursor, FeedRequest, KeyRange, ProtocolVersion, ReplyWriter, UnsizedArray,
+};
 
 use super::feed_epochs::{check_epoch, find_page_end, get_epoch_suffix};
+use super::rights::{authorize_feed, sign_cursor, verify_cursor};
+use super::users::write_optional;
 use super::{Failure, Session};
 use crate::budget::SMALL_BUFFER_BYTES;
 use crate::io_threads::spawn_blocking;
@@ -25,6 +29,11 @@ impl Session<'_> {
         loop {
             let database = self.get_database().await?;
             let start = cursor.unwrap_or_else(|| FeedCursor::After(database.get_applied_lsn()));
+            // A follower that is behind the cursor may lack the grant yet.
+            if start.get_lsn() <= database.get_applied_lsn() {
+                self.authorize_page(&database, &request)?;
+            }
+            let start = verify_cursor(start, self.access.as_deref())?;
             let required_lsn = match start {
                 FeedCursor::After(lsn) => lsn.saturating_add(1),
                 FeedCursor::Inside { commit_lsn, .. } => commit_lsn,
@@ -47,6 +56,10 @@ impl Session<'_> {
             };
             let version = self.transport.replies.version;
             let mut page = Page::new(version, request.clone(), start, max_length);
+            page.clips_ranges = self
+                .access
+                .as_ref()
+                .is_some_and(|access| !access.can_read_all());
             let mut read_start = start;
             if request.change_limit == 0 {
                 (read_start, page.last_lsn) = (FeedCursor::After(start.get_lsn()), start.get_lsn());
@@ -59,6 +72,8 @@ impl Session<'_> {
                 result.map(|end| (page, end, permit))
             });
             let result = self.wait_on_database(&database, task).await?;
+            // After the read, so that the page has no commit that follows a revocation.
+            self.authorize_page(&database, &request)?;
             // After the read, because the node can reach the cursor at any time.
             if let Some(epoch_id) = epoch_id {
                 check_epoch(&database, start.get_lsn(), epoch_id)?;
@@ -69,6 +84,7 @@ impl Session<'_> {
             } else {
                 end
             };
+            let end = sign_cursor(end, self.access.as_deref());
             let suffix = get_epoch_suffix(&database, end.get_lsn());
             let mut reservation = self.transport.replies.create_reservation();
             reservation.reserve_reply(page.output.len())?;
@@ -92,6 +108,13 @@ impl Session<'_> {
             (cursor, epoch_id) = (Some(end), suffix.0);
         }
     }
+
+    /// A page without changes tells only a position in the log.
+    fn authorize_page(&mut self, database: &Database, request: &FeedRequest) -> Result<(), Error> {
+        let access = self.renew_access(database)?;
+        (access.filter(|_| request.change_limit > 0))
+            .map_or(Ok(()), |access| authorize_feed(access, &request.filter))
+    }
 }
 
 /// The encoded transactions of one reply.
@@ -111,6 +134,8 @@ struct Page {
     is_resumed: bool,
     /// The tables whose current column types this page has.
     described_tables: BTreeSet<String>,
+    /// Whether a deleted range is cut to the selected prefixes, as its ends may be keys of foreign rows.
+    clips_ranges: bool,
 }
 
 impl Page {
@@ -132,6 +157,7 @@ impl Page {
             transaction_offset: 0,
             is_resumed: matches!(start, FeedCursor::Inside { .. }),
             described_tables: BTreeSet::new(),
+            clips_ranges: false,
         }
     }
 
@@ -177,6 +203,30 @@ impl Page {
         }
     }
 
+    fn write_deleted_range(&mut self, table: &str, from: &[u8], before: &[u8]) {
+        let request = self.request.clone();
+        let selections = request
+            .filter
+            .iter_selections()
+            .filter(|selection| selection.0 == table.as_bytes());
+        let prefixes = match self.clips_ranges {
+            true => BTreeSet::from_iter(selections.map(|selection| selection.1)),
+            false => [&[][..]].into(),
+        };
+        for prefix in prefixes {
+            let mut range = KeyRange {
+                lower: from.into(),
+                upper: Some(before.into()),
+            };
+            range.restrict_to_prefix(prefix.into());
+            if prefix.is_empty() || !range.is_empty() {
+                let mut writer = self.begin_change("delete_range", table, 2);
+                writer.write_bytes(&range.lower);
+                writer.write_bytes(&range.upper.unwrap_or_default());
+            }
+        }
+    }
+
     /// Starts a change whose last field is a map of columns.
     fn begin_row_change(
         &mut self,
@@ -206,14 +256,12 @@ impl Page {
 impl FeedSink for Page {
     fn begin_transaction(&mut self, lsn: u64, unix_time_us: u64, id: Option<&[u8]>) {
         self.transaction_offset = self.output.len();
+        let field_count = 5 + usize::from(self.request.includes_users);
         let mut writer = self.get_writer();
-        writer.begin_array(5);
+        writer.begin_array(field_count);
         writer.write_integer(lsn);
         writer.write_integer(unix_time_us);
-        match id {
-            Some(id) => writer.write_bytes(id),
-            None => writer.write_null(),
-        }
+        write_optional(&mut writer, id);
         self.changes = Some((writer.begin_unsized_array(1), 0));
     }
 
@@ -286,11 +334,7 @@ impl FeedSink for Page {
                 table,
                 from,
                 before,
-            } => {
-                let mut writer = self.begin_change("delete_range", &table.name, 2);
-                writer.write_bytes(from);
-                writer.write_bytes(before);
-            }
+            } => self.write_deleted_range(&table.name, from, before),
             Change::CreateTable(table) => {
                 let mut writer = self.begin_change("create_table", &table.name, 2);
                 write_column_types(&mut writer, table.columns.iter());
@@ -323,7 +367,7 @@ impl FeedSink for Page {
         }
     }
 
-    fn end_transaction(&mut self, is_complete: bool) {
+    fn end_transaction(&mut self, is_complete: bool, user: Option<&[u8]>) {
         let (changes, change_count) = self.changes.take().expect("a transaction has begun");
         // The client may hold earlier parts of a resumed transaction until its end.
         let ends_earlier_parts = std::mem::take(&mut self.is_resumed) && is_complete;
@@ -334,6 +378,9 @@ impl FeedSink for Page {
         let mut writer = self.get_writer();
         writer.end_unsized_array(changes, change_count);
         writer.write_integer(is_complete.into());
+        if self.request.includes_users {
+            write_optional(&mut self.get_writer(), user);
+        }
     }
 
     fn is_full(&self) -> bool {

@@ -11,10 +11,14 @@ impl Session<'_> {
     pub(super) async fn list_indexes(&mut self, table_name: Option<&[u8]>) -> Result<(), Failure> {
         let database = self.get_database().await?;
         let view = database.get_view();
-        let tables = match table_name {
+        if let Some((access, name)) = self.access.as_ref().zip(table_name) {
+            access.check_table(name)?;
+        }
+        let mut tables = match table_name {
             Some(name) => vec![view.get_schema().find_table(name)?],
             None => view.get_schema().list_tables().collect(),
         };
+        tables.retain(|table| self.can_see_table(&table.name));
         let statistics = database.get_store_statistics().tables;
         let file_bytes: HashMap<_, _> = (statistics
             .iter()
@@ -33,6 +37,7 @@ impl Session<'_> {
                     table,
                     index,
                     *file_bytes.get(&index.id).unwrap_or(&0),
+                    self.can_read_table(&table.name),
                 );
                 reservation.reserve_reply(writer.get_offset())?;
             }
@@ -42,11 +47,22 @@ impl Session<'_> {
     }
 }
 
-fn write_index(writer: &mut ReplyWriter<'_>, table: &Table, index: &Index, file_bytes: u64) {
+/// Unless `can_read_rows`, it omits what the rows of the table determine.
+fn write_index(
+    writer: &mut ReplyWriter<'_>,
+    table: &Table,
+    index: &Index,
+    file_bytes: u64,
+    can_read_rows: bool,
+) {
     let (state, error) = match &index.status.state {
         IndexState::Waiting => ("waiting", None),
         IndexState::Building(_) => ("building", None),
         IndexState::Ready => ("ready", None),
+        IndexState::Failed(_) if !can_read_rows => (
+            "failed",
+            Some(("error", "the reason needs READ on the table")),
+        ),
         IndexState::Failed(reason) => ("failed", Some(("error", reason.as_str()))),
     };
     let texts = [
@@ -56,9 +72,12 @@ fn write_index(writer: &mut ReplyWriter<'_>, table: &Table, index: &Index, file_
     ];
     let numbers = [
         ("unique", index.is_unique.into()),
-        ("built_rows", index.status.built_row_count),
+        (
+            "built_rows",
+            index.status.built_row_count * u64::from(can_read_rows),
+        ),
         ("exact", (index.status.accuracy == Accuracy::Exact).into()),
-        ("bytes", file_bytes),
+        ("bytes", file_bytes * u64::from(can_read_rows)),
     ];
     writer.begin_map(texts.len() + error.iter().len() + 1 + numbers.len());
     for (name, text) in texts.into_iter().chain(error) {

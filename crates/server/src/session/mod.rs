@@ -14,6 +14,8 @@ mod feed_epochs;
 mod indexes;
 mod pinned_views;
 mod reads;
+mod rights;
+mod users;
 mod waits;
 mod writes;
 
@@ -21,7 +23,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use waybill_engine::{CommitBatch, Database, WriteRequest};
+use waybill_engine::{Access, CommitBatch, Database, WriteRequest};
 use waybill_protocol::{Arguments, Command, Error, ErrorCode, Hello, OwnedArguments, ReplyWriter};
 use waybill_replication::{AdminCommand, PromoteOptions};
 
@@ -68,6 +70,8 @@ pub struct Session<'a> {
     pub transport: Transport,
     pub slot: &'a mut Slot,
     role: Role,
+    /// The named user of the connection, as of its last request.
+    access: Option<Arc<Access>>,
     modes: UnsupportedModes,
     discovery: Option<Box<Discovery>>,
     /// ioredis closes a connection from a Sentinel unless `role` in `INFO` is `master` or `slave`.
@@ -85,6 +89,7 @@ impl<'a> Session<'a> {
             transport,
             slot,
             role: context.get_security().get_initial_role(),
+            access: None,
             modes: UnsupportedModes::default(),
             discovery: None,
             needs_redis_role_names: false,
@@ -134,7 +139,8 @@ impl<'a> Session<'a> {
                 // A load balancer or a name can lead only a new connection to the new primary.
                 let is_demoted =
                     error.code == ErrorCode::ReadOnly && self.context.has_accepted_writes();
-                Ok(if is_demoted {
+                let is_revoked = error.code == ErrorCode::NoAuth && self.access.is_some();
+                Ok(if is_demoted || is_revoked {
                     Disposition::Close
                 } else {
                     Disposition::Continue
@@ -173,6 +179,7 @@ impl<'a> Session<'a> {
         self.submit_commits().await?;
         // Earlier requests may have queued replies since `execute` checked the capacity.
         self.transport.wait_until(Transport::has_capacity).await?;
+        self.check_secret(&command)?;
         match command {
             Command::Commit {
                 id,
@@ -188,7 +195,13 @@ impl<'a> Session<'a> {
             Command::ChangeSchema(command) | Command::DropSchemaObject(command) => {
                 self.change_schema(command).await?
             }
-            Command::BeginImport => self.submit(WriteRequest::BeginImport)?,
+            Command::ChangeUser(command) => self.change_user(command).await?,
+            Command::ListUsers => self.list_users().await?,
+            Command::GetUserName => self.write_user_name(),
+            Command::BeginImport => self.submit(match self.access.clone() {
+                Some(access) => WriteRequest::BeginUserImport(access),
+                None => WriteRequest::BeginImport,
+            })?,
             Command::AddImportPart {
                 import_id,
                 part_index,
@@ -197,9 +210,10 @@ impl<'a> Session<'a> {
                 self.add_import_part(import_id, part_index, operations)
                     .await?;
             }
-            Command::AbortImport { import_id } => {
-                self.submit(WriteRequest::AbortImport(import_id))?
-            }
+            Command::AbortImport { import_id } => self.submit(match self.access.clone() {
+                Some(access) => WriteRequest::AbortUserImport(import_id, access),
+                None => WriteRequest::AbortImport(import_id),
+            })?,
             Command::ListTables { table } => self.list_tables(table).await?,
             Command::ListIndexes { table } => self.list_indexes(table).await?,
             Command::ListTableSizes => self.list_table_sizes().await?,
@@ -226,6 +240,7 @@ impl<'a> Session<'a> {
             Command::ReadFeed(request) => self.read_feed(request).await?,
             Command::OpenSnapshot(options) => self.open_snapshot(options).await?,
             Command::CloseSnapshot { snapshot_id } => {
+                (self.context.snapshots).check_owner(snapshot_id, self.access.as_deref())?;
                 self.context.snapshots.close(snapshot_id)?;
                 self.get_writer().write_status("OK");
             }
@@ -253,7 +268,7 @@ impl<'a> Session<'a> {
             }
             Command::Hello(hello) => self.negotiate_protocol(hello).await?,
             Command::Authenticate(credentials) => {
-                self.authenticate(&credentials)?;
+                self.authenticate(&credentials).await?;
                 self.get_writer().write_status("OK");
             }
             Command::Ping(message) => self.answer_ping(message),
@@ -321,7 +336,7 @@ impl<'a> Session<'a> {
 
     async fn negotiate_protocol(&mut self, hello: Hello<'_>) -> Result<(), Failure> {
         if let Some(credentials) = &hello.credentials {
-            self.authenticate(credentials)?;
+            self.authenticate(credentials).await?;
         } else if !self.is_authenticated() {
             return Err(self.reject_role(Role::Read).into());
         }

@@ -46,7 +46,7 @@ impl Session<'_> {
             return Err(Error::new(ErrorCode::TryAgain, message).into());
         };
         let commit_lsn = view.get_lsn();
-        let snapshot_id = self.context.snapshots.open(view, &database, lag)?;
+        let snapshot_id = self.context.snapshots.open(view, &database, lag, None)?;
         let mut writer = self.get_writer();
         writer.begin_array(3);
         writer.write_integer(commit_lsn);

@@ -7,7 +7,9 @@ use std::{io, mem};
 use tokio::task::yield_now;
 use tokio::time::timeout;
 use waybill_engine::{Database, View, compute_cancellable_digest, convert_storage_error};
-use waybill_protocol::{Arguments, Error, ErrorCode, OwnedArguments, ReadOptions, ReplyWriter};
+use waybill_protocol::{
+    Arguments, Error, ErrorCode, OwnedArguments, ReadOptions, ReplyWriter, Right,
+};
 
 use super::waits::run_with_check;
 use super::{Failure, Session};
@@ -35,10 +37,14 @@ impl Session<'_> {
             || options.is_latest
             || options.max_lag.is_some()
             || options.snapshot_id.is_some()
+            || (self.access.is_some() && !self.authorize_read(queries.clone(), None)?)
         {
             self.answer_reads().await?;
             self.transport.wait_until(Transport::has_capacity).await?;
             let view = Box::pin(self.get_view(options)).await?;
+            if self.access.is_some() {
+                self.authorize_read(queries.clone(), Some(view.get_schema()))?;
+            }
             self.read_from_view(&view, &[OwnedArguments::from(&queries)]);
             return Ok(());
         }
@@ -143,7 +149,9 @@ impl Session<'_> {
     pub(super) async fn get_database(&mut self) -> Result<Arc<Database>, Failure> {
         self.wait_for_confirmed_writes().await?;
         self.wait_for_acknowledged_commits().await?;
-        Ok(self.context.get_readable()?)
+        let database = self.context.get_readable()?;
+        self.renew_access(&database)?;
+        Ok(database)
     }
 
     /// A write with an unknown outcome can still commit, and a read must not miss it. This node may
@@ -166,6 +174,9 @@ impl Session<'_> {
             min_lsn, max_lag, ..
         } = options;
         let database = self.get_database().await?;
+        if let Some(id) = options.snapshot_id {
+            (self.context.snapshots).check_owner(id, self.access.as_deref())?;
+        }
         let snapshot = options
             .snapshot_id
             .map(|id| self.context.snapshots.get_view(id, &database))
@@ -236,6 +247,8 @@ impl Session<'_> {
     pub(super) async fn open_snapshot(&mut self, options: ReadOptions) -> Result<(), Failure> {
         let database = self.get_database().await?;
         self.get_view(options).await?;
+        (self.renew_access(&database)?)
+            .map_or(Ok(()), |access| access.check_any_row(Right::Read))?;
         let (view, lag) = match options.snapshot_id {
             Some(id) => self.context.snapshots.get_view(id, &database)?,
             None => {
@@ -245,7 +258,12 @@ impl Session<'_> {
         };
         self.context.check_database_is_current(&database)?;
         let lsn = view.get_lsn();
-        let snapshot_id = self.context.snapshots.open(view, &database, lag)?;
+        let snapshot_id = (self.context.snapshots).open(
+            view,
+            &database,
+            lag,
+            self.slot.client.get_user_name(),
+        )?;
         let mut writer = self.get_writer();
         writer.begin_array(2);
         writer.write_integer(lsn);
@@ -257,6 +275,7 @@ impl Session<'_> {
         let view = self.get_database().await?.get_view();
         let mut tables: Vec<_> = view.get_schema().list_tables().collect();
         tables.retain(|table| name.is_none_or(|name| table.name.as_bytes() == name));
+        tables.retain(|table| self.can_see_table(&table.name));
         let mut reservation = self.transport.replies.create_reservation();
         let mut output = Vec::new();
         let mut writer = ReplyWriter::new(&mut output, self.transport.replies.version);
@@ -274,7 +293,8 @@ impl Session<'_> {
     }
 
     pub(super) async fn list_table_sizes(&mut self) -> Result<(), Failure> {
-        let tables = list_table_sizes(&*self.get_database().await?);
+        let mut tables = list_table_sizes(&*self.get_database().await?);
+        tables.retain(|table| self.can_read_table(&table.name));
         let mut reservation = self.transport.replies.create_reservation();
         let mut output = Vec::new();
         let mut writer = ReplyWriter::new(&mut output, self.transport.replies.version);

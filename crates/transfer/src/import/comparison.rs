@@ -104,6 +104,8 @@ pub struct Differences<'a> {
     pending: HashMap<u128, Difference>,
     /// Whether the table holds every compared row. It is `None` before the first.
     is_identical: Option<bool>,
+    /// Whether the user may not read a row of the file.
+    is_unreadable: bool,
     /// The lowest version of a row whose other values count as an update, and the LSN of its read.
     /// It omits the rows in `pending`.
     oldest_update: Option<(Lsn, Lsn)>,
@@ -121,19 +123,20 @@ impl<'a> Differences<'a> {
             first: None,
             pending: HashMap::new(),
             is_identical: None,
+            is_unreadable: false,
             oldest_update: None,
         }
     }
 
     /// Returns whether further rows cannot change the result.
     pub fn is_final(&self) -> bool {
-        self.first.is_some()
+        self.first.is_some() || self.is_unreadable
     }
 
     /// Returns whether an earlier import with `earlier_hash` has parsed other rows from the same
     /// bytes than those with `rows_hash`, and the table is not known to hold the latter.
     pub fn has_other_rows(&self, earlier_hash: u64, rows_hash: u64) -> bool {
-        earlier_hash != rows_hash && self.is_identical != Some(true)
+        earlier_hash != rows_hash && (self.is_unreadable || self.is_identical != Some(true))
     }
 
     /// Returns the lowest version of a row whose other values count as an update, and the LSN of its read.
@@ -230,8 +233,11 @@ impl Comparer {
         let searches = shares
             .zip(&self.clients)
             .map(|(share, client)| search_share(client, table, share));
-        let results = try_join_all(searches).await?.into_iter().flatten();
-        for (digest, difference) in digests.iter().zip(results) {
+        let Some(results) = Option::<Vec<_>>::from_iter(try_join_all(searches).await?) else {
+            differences.is_unreadable = true;
+            return Ok(());
+        };
+        for (digest, difference) in digests.iter().zip(results.into_iter().flatten()) {
             differences.add_row(digest, difference);
         }
         Ok(())
@@ -243,7 +249,7 @@ async fn search_share(
     client: &Client,
     table: &str,
     mut digests: &[RowDigest],
-) -> Result<Vec<Option<(Difference, Vec<u64>)>>> {
+) -> Result<Option<Vec<Option<(Difference, Vec<u64>)>>>> {
     let (mut limit, mut differences) = (MAX_READ_ROW_COUNT, Vec::new());
     while !digests.is_empty() {
         let (chunk, remainder) = digests.split_at(limit.min(digests.len()));
@@ -259,6 +265,8 @@ async fn search_share(
                 limit = chunk.len().div_ceil(4);
                 continue;
             }
+            // For a user that may not read the rows, the receipt alone decides.
+            Err(error) if error.get_code() == Some(ErrorCode::NoPermission) => return Ok(None),
             reply => ignore_memory_refusal(reply)?,
         };
         let Some(reply) = reply else {
@@ -280,5 +288,5 @@ async fn search_share(
         }
         digests = remainder;
     }
-    Ok(differences)
+    Ok(Some(differences))
 }

@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
-use waybill_client::ColumnType::{self, Int, Text};
+use waybill_client::ColumnType::Int;
 use waybill_client::{
     Client, Command, Lsn, Query, ReadReply, Row, Scan, TableDefinition, Transaction,
 };
 use waybill_protocol::limits::MAX_KEY_BYTES;
+use waybill_protocol::{RECEIPT_COLUMNS, RECEIPT_TABLE};
 
 use super::ImportOptions;
 use super::combined_receipts::CombinedReceipts;
@@ -20,15 +21,9 @@ use super::options::IfExists;
 use super::reader::InputSummary;
 use crate::job::Job;
 
-pub const TABLE: &str = "waybill_imports";
+pub const TABLE: &str = RECEIPT_TABLE;
 pub const PAGE_ROW_COUNT: usize = 256;
 const ROWS_HASH: &str = "rows_hash";
-const COLUMNS: [(&str, ColumnType); 4] = [
-    ("file", Text),
-    ("row_count", Int),
-    ("unix_time", Int),
-    (ROWS_HASH, Int),
-];
 
 /// What a receipt says about the import of a file.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,7 +48,7 @@ pub async fn create_table(client: &Client, tables: &[TableDefinition]) -> Result
     match tables.iter().find(|table| table.name == TABLE) {
         Some(table) if table.columns.iter().any(|(name, _)| name == ROWS_HASH) => return Ok(()),
         Some(_) => client.add_column(TABLE, ROWS_HASH, Int).await?,
-        None => client.create_table(TABLE, &COLUMNS, None).await?,
+        None => client.create_table(TABLE, &RECEIPT_COLUMNS, None).await?,
     };
     Ok(())
 }
@@ -159,7 +154,7 @@ pub fn build_key_suffix(options: &ImportOptions) -> String {
 fn build_key_prefix(jobs: &[Job]) -> String {
     let mut tables: Vec<_> = jobs.iter().map(|job| &*job.table.name).collect();
     tables.sort_unstable();
-    tables.join(",") + "/"
+    format!("{}{}/", jobs[0].receipt_prefix, tables.join(","))
 }
 
 pub async fn read_on_primary(client: &Client, queries: &[Query]) -> Result<ReadReply> {
@@ -169,7 +164,7 @@ pub async fn read_on_primary(client: &Client, queries: &[Query]) -> Result<ReadR
 }
 
 pub struct Receipt {
-    /// `TABLES/CONTENT_HASHES[+MODE]/RUN_ID`
+    /// `[USER ]TABLES/CONTENT_HASHES[+MODE]/RUN_ID`
     key: String,
     file_names: String,
 }

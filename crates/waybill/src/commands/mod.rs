@@ -15,6 +15,7 @@ pub mod restore;
 pub mod serve;
 pub mod status;
 pub mod tail;
+pub mod user;
 pub mod verify;
 pub mod wal;
 
@@ -41,6 +42,8 @@ pub enum Command {
     Promote(promote::Options),
     /// List or change the voters, and the number of synchronous followers.
     Member(member::Options),
+    /// List or change the named users and their rights.
+    User(user::Options),
     /// Load CSV or JSON Lines files into tables, in one transaction and at most once.
     Import(import::Options),
     /// Write one snapshot of tables as CSV or JSON Lines.
@@ -73,6 +76,7 @@ impl Command {
             Self::Status(options) => run_to_completion(status::run(options)),
             Self::Promote(options) => run_to_completion(promote::run(options)),
             Self::Member(options) => run_to_completion(member::run(options)),
+            Self::User(options) => run_to_completion(user::run(options)),
             Self::Import(options) => run_to_completion(import::run(options)),
             Self::Export(options) => run_to_completion(export::run(options)),
             Self::Tail(options) => run_to_completion(tail::run(options)),

@@ -40,5 +40,6 @@ mod syncing;
 mod table_repair;
 mod tls;
 mod transfer;
+mod users;
 mod wal_commands;
 mod witness_repair;

@@ -4,7 +4,7 @@
 //! This works as for an inserted key. For each entry, a guard holds the hash of its values, and that of
 //! its values with its row. If only the first of them matches, another row owns the values.
 
-use waybill_protocol::{Error, ErrorCode, Quoted};
+use waybill_protocol::{Error, ErrorCode, Quoted, Right};
 use waybill_store::{IoMode, ReadError, TableId};
 use waybill_wal::Lsn;
 
@@ -13,7 +13,7 @@ use crate::commit::Span;
 use crate::commit::batch::{RowDemand, RowSlot};
 use crate::commit::recent_writes::RecentWrites;
 use crate::index::IndexEntry;
-use crate::{Catalog, View};
+use crate::{Access, Catalog, View};
 
 /// Names the rows that would have the same values. The keys of an import are known only in their part.
 #[derive(Clone, Debug)]
@@ -33,10 +33,20 @@ impl Duplicate {
         }
     }
 
-    pub fn create_error(&self, catalog: &Catalog) -> Error {
+    /// Names only the keys that `access` may read. Either can be that of another writer.
+    pub fn create_error(&self, catalog: &Catalog, access: Option<&Access>) -> Error {
         // The index may have been dropped since.
         let names = catalog.get_index(self.index);
         let (table, index) = names.map_or(("", ""), |(table, index)| (&table.name, &index.name));
+        let is_readable = |key: &[u8]| {
+            access.is_none_or(|access| access.has_right(Right::Read, table.as_bytes(), key))
+        };
+        if !is_readable(&self.key) || !self.other_key.as_deref().is_none_or(is_readable) {
+            let message = format_args!(
+                "two rows of table {table} would have the same values in the unique index {index}"
+            );
+            return Error::new(ErrorCode::Conflict, message).at_operation(0);
+        }
         let other_row = match &self.other_key {
             Some(key) => format!("the row {}", Quoted(key)),
             None => "another imported row".into(),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rangemap::RangeSet;
 use waybill_protocol::limits::MAX_INDEX_ENTRY_BYTES;
-use waybill_protocol::{Error, ErrorCode, Quoted};
+use waybill_protocol::{Error, ErrorCode, Quoted, Right};
 use waybill_store::{IoMode, ScanOptions, StagedView, TableId};
 use waybill_wal::Lsn;
 
@@ -141,7 +141,11 @@ impl Sequencer {
                 key: &entry_key,
                 value: slots[row_index].key.get_bytes(arena),
             };
-            (unique_entries.add_entry(state, index, entry, read_row))
+            let is_readable = |key: &[u8]| {
+                (batch.get_access())
+                    .is_none_or(|access| access.has_right(Right::Read, table.name.as_bytes(), key))
+            };
+            (unique_entries.add_entry(state, index, entry, read_row, is_readable))
                 .map_err(|error| locate_error(error, table, row_index))?;
         }
         unique_entries.encode_records(records);
@@ -297,10 +301,13 @@ impl Sequencer {
             let result = index
                 .encode_entry(key, row, buffer)
                 .and_then(|entry| match entry {
-                    Some(entry) if index.is_unique => {
-                        unique_entries
-                            .add_entry(state, index, entry, |key| state.read_value(table.id, key))
-                    }
+                    Some(entry) if index.is_unique => unique_entries.add_entry(
+                        state,
+                        index,
+                        entry,
+                        |key| state.read_value(table.id, key),
+                        |_| true,
+                    ),
                     Some(entry) => {
                         append_entry(&mut records, index, entry.key, Some(entry.value));
                         Ok(())

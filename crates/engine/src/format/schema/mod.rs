@@ -17,8 +17,9 @@ pub use self::postcard_layout::PostcardDefinition;
 use super::FormatError;
 use crate::ColumnId;
 use crate::index::{Index, IndexStatus};
+use crate::users::{StoredUserChange, UserChange};
 
-/// A logged change of a whole table.
+/// A logged change of a whole table, or of a user.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SchemaChange {
     CreateTable(TableId, TableDefinition, LogMode),
@@ -36,13 +37,17 @@ pub enum SchemaChange {
     DropIndex(TableId, TableId),
     /// Names the index by its id.
     SetIndexStatus(TableId, IndexStatus),
+    ChangeUser(Box<UserChange>),
 }
 
 #[derive(Clone, Message)]
 struct StoredChange {
     #[prost(uint32, tag = "1")]
     table: u32,
-    #[prost(oneof = "StoredAction", tags = "2, 3, 4, 5, 6, 7, 8, 9, 16, 17, 18")]
+    #[prost(
+        oneof = "StoredAction",
+        tags = "2, 3, 4, 5, 6, 7, 8, 9, 10, 16, 17, 18"
+    )]
     action: Option<StoredAction>,
 }
 
@@ -70,6 +75,8 @@ enum StoredAction {
     RenameColumn(StoredNewName),
     #[prost(uint32, tag = "9")]
     DropColumn(u32),
+    #[prost(message, tag = "10")]
+    ChangeUser(StoredUserChange),
 }
 
 #[derive(Clone, Message)]
@@ -192,6 +199,7 @@ impl SchemaChange {
             Self::DropTable(id) => (*id, StoredAction::DropTable(())),
             Self::ExpireRows(id, lsn) => (*id, StoredAction::ExpireRows(*lsn)),
             Self::SetLogMode(id, mode) => (*id, StoredAction::SetLogsRows(*mode == LogMode::Rows)),
+            Self::ChangeUser(change) => (0, StoredAction::ChangeUser((&**change).into())),
             Self::RaiseVersion(name) => (0, StoredAction::RaiseVersion(name.clone())),
         };
         let action = Some(action);
@@ -225,6 +233,7 @@ impl SchemaChange {
             StoredAction::SetLogsRows(logs_rows) => {
                 Self::SetLogMode(table, decode_log_mode(logs_rows))
             }
+            StoredAction::ChangeUser(stored) => Self::ChangeUser(Box::new(stored.try_into()?)),
             StoredAction::RaiseVersion(name) => Self::RaiseVersion(name),
         })
     }

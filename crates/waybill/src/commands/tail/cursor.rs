@@ -5,16 +5,21 @@ use std::fmt;
 use std::str::FromStr;
 
 use waybill_protocol::{EpochSuffix, split_epoch_id};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const ALL_CHANGES: u64 = u64::MAX;
 
-/// Identifies the tables whose changes a cursor counts. `None` stands for all.
+/// Identifies the tables and the prefix whose changes a cursor counts. `None` stands for all.
 pub type SelectionId = Option<u32>;
 
-pub fn get_selection_id(tables: &[String]) -> SelectionId {
+pub fn get_selection_id(tables: &[String], prefix: &str) -> SelectionId {
     let names = Vec::from_iter(BTreeSet::from_iter(tables.iter().map(String::as_str)));
-    (!names.is_empty()).then(|| xxh3_64(names.join(" ").as_bytes()) as u32)
+    let seed = if prefix.is_empty() {
+        0
+    } else {
+        xxh3_64(prefix.as_bytes())
+    };
+    (!names.is_empty()).then(|| xxh3_64_with_seed(names.join(" ").as_bytes(), seed) as u32)
 }
 
 /// The position after a transaction, written `LSN`, or after its first changes, written `LSN:COUNT`

@@ -118,6 +118,9 @@ impl<'a, W: Write> LineWriter<'a, W> {
                     Members(&mut self.line_prefix).begin_member("id"),
                     transaction.id.as_deref(),
                 );
+                if let Some(user) = &transaction.user {
+                    Members(&mut self.line_prefix).add_text("user", user);
+                }
             }
             self.pending_line.extend_from_slice(&self.line_prefix);
             let column_types = self.column_types.get(table).map_or(&[][..], |types| types);

@@ -36,6 +36,15 @@ pub struct Options {
     /// Print only the changes of these comma-separated tables.
     #[arg(long = "table", value_name = "TABLE", value_delimiter = ',')]
     tables: Vec<String>,
+    /// Print only the rows whose key starts with this text.
+    #[arg(
+        long,
+        value_name = "TEXT",
+        default_value = "",
+        hide_default_value = true,
+        requires = "tables"
+    )]
+    prefix: String,
     /// Exit after the newest commit instead of waiting for more.
     #[arg(long)]
     once: bool,
@@ -84,18 +93,18 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
     );
 
     // A cursor that counts the changes of all tables needs a feed that has them all.
-    let own_id = get_selection_id(&options.tables);
+    let own_id = get_selection_id(&options.tables, &options.prefix);
     let selection_id = start.get_selection_id().unwrap_or(own_id);
     ensure!(
-        selection_id.is_none() || selection_id == own_id,
-        "--after {start} is inside a transaction, and was printed with other values of --table; pass \
+        (selection_id.is_none() && options.prefix.is_empty()) || selection_id == own_id,
+        "--after {start} is inside a transaction, and was printed with other values of --table or --prefix; pass \
          those, or --after {} to print that transaction from its start",
         start.get_feed_lsn()
     );
     let open_feed = |cursor: String| {
         let tables = options.tables.iter().filter(|_| selection_id.is_some());
         tables.fold(client.open_feed(cursor).with_types(), |feed, table| {
-            feed.with_table(table)
+            feed.with_prefix(table, &options.prefix)
         })
     };
 
@@ -153,7 +162,10 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
 /// Warns of each selected table that does not exist. With `--once`, fails if it never has.
 async fn check_tables(snapshot: &Snapshot, options: &Options) -> Result<()> {
     for table in &options.tables {
-        let error = match snapshot.read(&[Query::get(table, "-")]).await {
+        let error = match snapshot
+            .read(&[Query::get(table, format!("{}-", options.prefix))])
+            .await
+        {
             Err(error) if error.get_code() == Some(ErrorCode::Invalid) => error,
             Err(error) if error.get_code() != Some(ErrorCode::Corrupt) => return Err(error.into()),
             _ => continue,

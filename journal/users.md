@@ -1,0 +1,60 @@
+# Named users
+
+## The problem
+
+In a trial as a carrier's ledger, 300 depots had 300 lines in one password file. All were the same principal: any depot could empty any table with `TABLE.EXPIRE`, and no commit said who had made it.
+Adding or removing a depot meant editing a file on every node.
+
+## Where users live
+
+| Option | Verdict |
+|---|---|
+| A file that each node reloads, as the trial proposed | Nodes disagree while it is rolled out, a backup lacks it, and a revocation has no place in the order of commits |
+| Rows of a hidden table | Checkpoints carry them, but `AUTH` and each check could need the disk |
+| Part of the catalog | Chosen. Log, checkpoints, seeds and backups needed one Protocol Buffers field each, and a view has its users in memory |
+
+The log has the whole new state of the user, not the command. A secret is 192 random bits, so SHA-256 protects it; a slow hash would only have made `AUTH` a way to use up the CPU.
+The hash also finds the user, so no client, driver or subcommand needed an option for a name.
+
+## Where rights are checked
+
+A commit is checked when it is bound, on its I/O thread. The sequencer compares one number, the version of the users, and repeats the check only if that has changed. So the order of a revocation and a commit
+in the log is the truth. The batch holds copies of that number and of the name, because the shared object's cache line is written by the I/O thread for each batch.
+
+A read is parsed once more for the check. That keeps the read path unchanged for roles, and for users that may read everything.
+
+## What each side channel needed
+
+| Channel | What I found | Decision |
+|---|---|---|
+| A scan beyond a prefix | Narrowing it makes an incomplete export look complete, and a revocation would make a feed skip rows silently | `NOPERM` |
+| An index | Its cursor is the last examined entry, with the values and the key of a foreign row | With a prefix grant, only with `EQ` on all columns |
+| `INCR` | The error of an overflow prints the value. Without that text, 64 failing commits would still find it | Needs `READ` |
+| A unique index | The error named the other row. For an import, the key of the error itself could be another writer's | Only readable keys |
+| An unknown table | Binding fails before the check could run | The same `NOPERM` for both |
+| A feed cursor inside a transaction | It is a byte offset. From inside a value that the reader has crafted, foreign bytes decode as a row of its own table | A signature in the offset's unused bits, so the cursor's syntax stays |
+| `delete_range` in the feed | Its ends can be foreign keys | Cut to the prefix |
+| The receipts of `waybill import` | A shared table would show file names, and let one user block another's file | A prefix per user, granted implicitly |
+
+## Commit ids
+
+`COMMIT.RESOLVE` of a guessed id would fence another depot's next scan, and a resend returns stored values. So each user has its own ids.
+
+| Option | Verdict |
+|---|---|
+| Store the user with each id, and refuse others | The first to use an id still blocks it |
+| Hash the name and the id with XXH3 | XXH3 does not resist a chosen input |
+| SHA-256 | A second hash function, on the serial replay path |
+| XXH3 with a seed from the name and a random salt of the database | Chosen. No cost over today's hash, and seed 0 keeps the stored ids of the roles |
+
+## Resends
+
+Commit ids expire after ten minutes, so a script that is run again next week would repeat a grant that has since been revoked. The catalog therefore keeps the ids of the last 8,192 user commands.
+A first attempt that arrives late needs a version from its sender, as for schema commands. `AFTER` counts as one here, because that is what a program for a stock driver already sends.
+
+I considered deriving the secret from the id and a key, so that a resend could return it. Then that key and the log would yield every secret. Both clients rotate instead when a reply is lost.
+
+## Revoking
+
+A revocation that removes only an identical grant can succeed and change nothing, for example `WRITE t` while the user has `WRITE` on all tables. Subtracting ranges would need negative grants.
+So it removes the grants within its rows, and fails if any other keeps the right there. For the same reason an empty `PREFIX` and the table `*` are errors.
