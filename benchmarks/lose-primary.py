@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Kills the primary and deletes its directory under the ledger load, in a new cluster per trial.
 
-No operator acts. A trial passes if commits resume, every answer is right, and the counters on the
-successor equal the acknowledged commits. Further arguments go to `waybill bench`, and the
-variables of ledger-load.sh apply.
+No operator acts. A trial passes if commits resume after one election, every answer is right, and the
+counters on the successor equal the acknowledged commits. Further arguments go to `waybill bench`,
+and the variables of ledger-load.sh apply: LOSE_PRIMARY_SIGNAL=STOP freezes the primary.
 """
 
 import argparse
@@ -12,6 +12,7 @@ import os
 import random
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 LOAD_SCRIPT = Path(__file__).with_name("ledger-load.sh")
@@ -22,13 +23,16 @@ KILL_DELAY_RANGE_S = (1.0, 8.0)
 
 def run_trial(kill_delay_s: float, bench_options: list[str]) -> tuple[bool, str]:
     """Returns whether the trial passed, and its figures or the cause of its failure."""
-    result = subprocess.run(
-        [LOAD_SCRIPT, *BENCH_OPTIONS, *bench_options],
-        env=os.environ | {"LOSE_PRIMARY_AFTER": f"{kill_delay_s:.2f}"},
-        capture_output=True,
-        text=True,
-        check=False,
-    )
+    with tempfile.TemporaryDirectory() as log_directory:
+        settings = {"LOSE_PRIMARY_AFTER": f"{kill_delay_s:.2f}", "LOG_DIRECTORY": log_directory}
+        result = subprocess.run(
+            [LOAD_SCRIPT, *BENCH_OPTIONS, *bench_options],
+            env=os.environ | settings,
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+        logs = "".join(path.read_text() for path in Path(log_directory).iterdir())
     lines = result.stdout.splitlines()
     records = [json.loads(line) for line in lines if line.startswith("{")]
     if "lost the primary" not in lines or not records or records[-1]["type"] != "summary":
@@ -39,6 +43,8 @@ def run_trial(kill_delay_s: float, bench_options: list[str]) -> tuple[bool, str]
     windows = [record for record in records if record["type"] == "window"]
     if windows[-1]["commits"]["rate"] == 0:
         return False, "commits did not resume"
+    if "term=3" in logs:
+        return False, "there was more than one election"
     return True, (
         f"all {summary['acknowledged_commit_count']} acknowledged commits are present; "
         f"{summary['commits']['rate']} commits/s and {summary['reads']['rate']} reads/s; "

@@ -221,7 +221,8 @@ in one build with a switch for each bug. The script requires no violation for a 
 | Patch | Caught in those seeds by |
 |---|---|
 | `count-restarted-voter` | `Durability` |
-| `ignore-earlier-voters`, `elect-without-followers`, `serve-unannounced-follower` | `FollowerPrefix` |
+| `ignore-earlier-voters`, `elect-without-followers` | `FollowerPrefix` |
+| `serve-unannounced-follower` | `FollowerPrefix` until the seeds shifted, as the loss needs a rare rollback. `NamedFollower` now checks the rule itself |
 | `elect-without-last-primary` | `Progress` |
 | `confirm-without-quorum`, `answer-latest-from-earlier-round` | `Freshness` |
 | `commit-with-too-few-syncs` | `NoFalseError` |

@@ -11,6 +11,8 @@ pub enum Check {
     WitnessedBeforeExposure,
     /// A follower holds only frames of the primary's durable log.
     FollowerPrefix,
+    /// A primary that has always acknowledged alone streams only to nodes that a membership has named.
+    NamedFollower,
     /// A term has at most one primary.
     SinglePrimary,
     /// See [`Invariant::NoLoss`].

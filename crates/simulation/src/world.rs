@@ -1,6 +1,6 @@
 //! What all simulated actors share: randomness, time, the network, the model and the trace.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use waybill_cluster_driver::{
     Environment, History, Jitter, Network, NodeClock, StreamFault, VirtualTime, choose_log_uniform,
 };
-use waybill_replication::ProcessId;
+use waybill_replication::{NodeId, ProcessId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::model::Model;
@@ -80,6 +80,8 @@ pub(crate) struct World {
     pub has_stored_damage: bool,
     /// Whether the operator has run `promote --accept-data-loss` or `member remove --lost`.
     pub has_override: bool,
+    /// The members of all memberships so far, or `None` once one was synchronous.
+    pub named_ids: Option<BTreeSet<NodeId>>,
     /// The last node that has changed its role, term or state, until the fault injector takes it.
     pub changed_node_index: Option<NodeIndex>,
     time: VirtualTime,
@@ -103,6 +105,7 @@ impl World {
             cloned_indexes: Vec::new(),
             has_stored_damage: false,
             has_override: false,
+            named_ids: Some(BTreeSet::new()),
             changed_node_index: None,
             time,
             settings,

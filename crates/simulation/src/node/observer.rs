@@ -314,6 +314,7 @@ impl Observer {
             status.term
         );
         progress.term = status.term;
+        check_named_followers(world, status)?;
         // A follower that is ahead of an outdated primary halts until it meets the current one.
         let may_halt = world.outdated_primary_time >= Some(self.start_time)
             || world.has_stored_damage
@@ -424,6 +425,26 @@ impl Observer {
         (world.report.counters).add(counter_name, count_hits() - initial_hit_count);
         Ok(())
     }
+}
+
+/// An old disk of an asynchronous primary would not wait for a follower that no membership names.
+fn check_named_followers(world: &mut World, status: &NodeStatus) -> Result {
+    let Some(membership) = &status.membership else {
+        return Ok(());
+    };
+    world.named_ids.take_if(|_| membership.is_synchronous());
+    let Some(named_ids) = &mut world.named_ids else {
+        return Ok(());
+    };
+    named_ids.extend(membership.list_members().map(|peer| peer.node_id));
+    let mut peers = status.followers.iter().map(|follower| &follower.peer);
+    let unnamed = peers.find(|peer| !named_ids.contains(&peer.node_id));
+    ensure!(
+        unnamed.is_none() || (status.role, status.state) != (Role::Primary, State::Serving),
+        NamedFollower,
+        "the primary streams to {unnamed:?}"
+    );
+    Ok(())
 }
 
 /// Checks that the witness on the disk of a crashed node covers what the node has revealed.
