@@ -5,8 +5,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use object_store::path::Path as ObjectPath;
-use waybill_engine::{CheckpointPin, STORE_DIRECTORY_NAME};
-use waybill_replication::JUMP_LENGTH;
+use waybill_engine::{CheckpointPin, STORE_DIRECTORY_NAME, is_election_gap};
 use waybill_store::CheckpointFile;
 use waybill_wal::{LogPosition, Lsn};
 
@@ -194,7 +193,7 @@ impl Planner {
             return Ok(None);
         };
         ensure!(
-            after - before < JUMP_LENGTH,
+            is_election_gap(after - before - 1),
             "cannot restore LSN {lsn}: a forced promotion or a restore discarded it, and the history \
              continues from LSN {before} at LSN {after}; pass --lsn {before} for the last state before that"
         );

@@ -37,6 +37,11 @@ pub fn get_restart_lsn(last_lsn: Lsn, min_lsn: Lsn) -> Lsn {
     }
 }
 
+/// Returns whether an election that gives up no commit can skip `lsn_count` LSNs.
+pub fn is_election_gap(lsn_count: Lsn) -> bool {
+    lsn_count < MIN_JUMP_GAP || lsn_count.is_multiple_of(TERM_LSN_GAP)
+}
+
 /// Returns the `epochs` that give up commits: those of a forced promotion, of a restore, and of a
 /// primary that knows that it has lost frames. A restore keeps the term. An election skips fewer LSNs
 /// than the others, or a multiple of [`TERM_LSN_GAP`].
@@ -45,7 +50,7 @@ pub fn list_jumps(epochs: &[Epoch]) -> impl Iterator<Item = &Epoch> {
         let gap = pair[1].first_lsn - pair[1].previous_lsn - 1;
         match pair[0].term == pair[1].term || !is_same_generation(pair[0].term, pair[1].term) {
             true => gap > 0,
-            false => gap >= MIN_JUMP_GAP && !gap.is_multiple_of(TERM_LSN_GAP),
+            false => !is_election_gap(gap),
         }
     });
     let first = (epochs.first()).filter(|epoch| epoch.first_lsn > epoch.previous_lsn + 1);

@@ -1,7 +1,9 @@
 //! `restore --lsn` with an LSN that no frame has.
 
+use tempfile::TempDir;
+
 use crate::failover::wait_for_primary;
-use crate::harness::{Node, Repository, wait_until};
+use crate::harness::{Node, Repository, overwrite_bytes, preload_clock_library, wait_until};
 
 #[test]
 fn lsn_that_an_election_has_skipped_restores_the_state_before_it() {
@@ -66,4 +68,19 @@ fn lsn_that_a_forced_promotion_has_skipped_is_refused_with_the_last_kept_one() {
 
     let message = "a forced promotion or a restore discarded it";
     repository.assert_refuses(&format!("--lsn {}", lsn + 1000), 1, message);
+}
+
+#[test]
+fn lsn_that_a_restart_after_a_month_has_skipped_restores_the_state_before_it() {
+    let (directory, repository) = (TempDir::new().unwrap(), Repository::create());
+    let mut primary = Node::create_primary("");
+    let lsn = primary.connect().execute_for_number("COMMIT - PUT t a 0");
+    let digest = primary.connect().get_digest();
+    primary.kill();
+    let offset_path = preload_clock_library(&mut primary, &directory);
+    overwrite_bytes(&offset_path, 0, &(30 * 86_400_i64).to_ne_bytes());
+    primary.start();
+    assert!(primary.connect().execute_for_number("COMMIT - PUT t b 0") > 1 << 40);
+    repository.back_up(&primary, "");
+    repository.assert_restores(&(lsn + 1000, digest));
 }
