@@ -361,6 +361,25 @@ def test_schema_change_with_an_unfenced_attempt_is_ambiguous(proxy, shipments, c
     assert caught.value.is_ambiguous
 
 
+def test_rejection_of_a_schema_change_is_definite_and_fences_its_lost_attempt(proxy, shipments):
+    table = Table(f"{shipments.name}_2", Shipment)
+    deliver_request = delay_first_request(proxy, b"TABLE.CREATE")
+    delay_request = proxy.intercept_request
+
+    def refuse_request(chunk):
+        reply = delay_request(chunk)
+        return b"-ERR limit\r\n" if reply is None and b"TABLE.CREATE" in chunk else reply
+
+    with Client(proxy.address) as client:
+        proxy.intercept_request = refuse_request
+        with pytest.raises(ServerError, match="ERR limit") as caught:
+            client.create_table(table)
+        assert not caught.value.is_ambiguous
+        assert deliver_request().startswith(b"-")
+        with pytest.raises(ServerError, match=table.name):
+            client.start_latest_session().get(table, "a")
+
+
 def test_delayed_attempt_does_not_recreate_a_dropped_table(proxy, shipments):
     deliver_request = delay_first_request(proxy, b"TABLE.CREATE")
     with Client(proxy.address) as client:

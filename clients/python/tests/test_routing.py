@@ -5,6 +5,7 @@ import socket
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager
 
 import pytest
@@ -354,3 +355,44 @@ def test_commits_reach_the_primary_to_which_their_only_address_has_moved(
         former.error_replies = {b"COMMIT": b"READONLY this node is a follower"}
         service.target_address = cluster.addresses[0]
         client.commit(deletion)
+
+
+def test_reads_prefer_the_followers_of_the_own_zone():
+    topology = Topology(["primary:1", "distant:1", "local:1"], None, zone="east")
+    _, distant, local = topology.nodes
+    for node, zone in zip(topology.nodes, ["east", "west", "east"], strict=True):
+        is_primary = node.address == "primary:1"
+        status = Status(database_id="own", zone=zone, is_primary=is_primary, is_serving=True)
+        topology.record_status(node, status, 0)
+    topology.finish_survey()
+    assert {topology.choose_reader(False, 0) for _ in range(4)} == {local}
+    local.suspension_end = 1
+    assert {topology.choose_reader(False, 0) for _ in range(4)} == {distant}
+
+
+def test_client_reads_the_zone_of_each_node(nodes):
+    nodes[2].fields = {"zone": "east"}
+    with Client(list_addresses(nodes), zone="east") as client:
+        topology = client._session.router.monitor.topology
+        deadline = time.monotonic() + 120
+        while {topology.choose_reader(False, 0).address for _ in range(4)} != {nodes[2].address}:
+            assert time.monotonic() < deadline
+
+
+def test_write_in_flight_moves_to_a_new_process_at_the_same_address(nodes, shipments):
+    primary = nodes[0]
+    intercept_request = primary.intercept_request
+
+    def replace_process(chunk: bytes) -> bytes | None:
+        if b"COMMIT" not in chunk or primary.fields:
+            return intercept_request(chunk)
+        primary.fields = {"run_id": 1}
+        return b""
+
+    primary.intercept_request = replace_process
+    with Client(primary.address, **NO_TIMEOUT) as client, ThreadPoolExecutor() as executor:
+        commit = executor.submit(client.commit, Transaction().delete(shipments, "a"))
+        try:
+            assert commit.result(timeout=120) > 0
+        finally:
+            primary.close_connections()

@@ -27,6 +27,8 @@ pub struct ClientOptions {
     /// The `--cluster-name` of the nodes. With it, one listed node that reports it suffices. Without
     /// it, the first request waits until a majority of them reports one database. Default: `None`.
     pub cluster_name: Option<String>,
+    /// Reads prefer the listed followers that run with this `--zone`. Default: `None`.
+    pub zone: Option<String>,
     /// The only `database_id` to use, for a caller that has already chosen it. Default: `None`.
     pub database_id: Option<String>,
     /// If set, no request goes to a primary that is not listed, also while the listed nodes lag or
@@ -43,6 +45,7 @@ impl Default for ClientOptions {
             max_lag: None,
             connector: Connector::default(),
             cluster_name: None,
+            zone: None,
             database_id: None,
             uses_only_listed_nodes: false,
         }

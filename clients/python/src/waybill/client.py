@@ -44,6 +44,7 @@ class Client:
             reads use the followers that are listed.
         cluster_name: The `--cluster-name` of the nodes. With it, one listed node that reports it
             suffices. Without it, the first request waits until a majority reports one database.
+        zone: Reads prefer the listed followers that run with this `--zone`.
         connect_timeout: Seconds for opening a connection, and for asking a node for its role.
         request_timeout: Seconds for which one attempt of a request may receive nothing.
         retry_timeout: Seconds after which a request is not attempted again.
@@ -59,6 +60,7 @@ class Client:
         addresses: str | Sequence[str] = "127.0.0.1:7400",
         *,
         cluster_name: str | None = None,
+        zone: str | None = None,
         connect_timeout: float = 2.0,
         request_timeout: float = 10.0,
         retry_timeout: float = 30.0,
@@ -76,6 +78,7 @@ class Client:
             redis_options,
             insecure_no_tls,
             cluster_name,
+            zone,
         )
         router = Router(Monitor(addresses, options))
         self._session = Session(router, Committer(router), SchemaCache())

@@ -115,7 +115,8 @@ class Exchange:
         return self.node.get_newest_status(self._connection.status)
 
     def _check_successor(self, start_time: float) -> None:
-        if successor := self._monitor.find_successor(self.node, start_time):
+        run_id = self._connection.status.run_id if self._connection else None
+        if successor := self._monitor.find_successor(self.node, run_id, start_time):
             raise self.node.reject(f"{successor.address} has become the primary")
 
     def _prepare_connection(self, timeout: float) -> Connection | None:

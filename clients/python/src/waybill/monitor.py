@@ -47,6 +47,7 @@ class Options:
     redis_options: Mapping[str, Any]
     insecure_no_tls: bool
     cluster_name: str | None
+    zone: str | None
 
 
 class Monitor:
@@ -56,7 +57,7 @@ class Monitor:
         if not addresses:
             raise ValueError("addresses is empty")
         self.options = options
-        self.topology = Topology(addresses, options.max_lag, options.cluster_name)
+        self.topology = Topology(addresses, options.max_lag, options.cluster_name, options.zone)
         self._synchronization = ProcessLocal(self._initialize_process)
         self._pools = {node: self._create_pool(node) for node in self.topology.nodes}
         self._is_closed = False
@@ -128,17 +129,19 @@ class Monitor:
             raise
         return connection
 
-    def find_successor(self, node: Node, start_time: float) -> Node | None:
+    def find_successor(self, node: Node, run_id: str | None, start_time: float) -> Node | None:
         """Returns another primary than `node`, to which a write was sent at `start_time`.
 
         A primary that is frozen or cut off closes no connection, so silence starts a search.
+        With the `run_id` of the write's connection, another process at that address counts too.
         """
         with self.lock:
             silence_start = max(start_time, self.topology.last_commit_time)
             if time.monotonic() - silence_start >= SILENCE_THRESHOLD_S:
                 self._run_search_round(silence_start)
             primary = self.topology.get_confirmed_primary()
-        return None if primary is node else primary
+            is_same = primary is node and run_id in (None, node.status.run_id)
+        return None if is_same else primary
 
     def search_primary(self, node: Node, start_time: float, timeout: float) -> None:
         """Searches for a primary after `node` has failed a write that began at `start_time`.

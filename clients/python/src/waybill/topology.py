@@ -35,6 +35,7 @@ class Status:
 
     database_id: str = ""
     cluster_name: str = ""
+    zone: str = ""
     run_id: str = ""
     """Identifies the node's process."""
     term: int = 0
@@ -55,6 +56,7 @@ class Status:
         return cls(
             database_id=fields.get("database_id", ""),
             cluster_name=fields.get("cluster_name", ""),
+            zone=fields.get("zone", ""),
             run_id=fields.get("run_id", ""),
             term=int(fields.get("term", 0)),
             log_term=int(fields.get("log_term", 0)),
@@ -71,6 +73,8 @@ class Status:
 class ReadRank(IntEnum):
     """How suitable a node is for reads, best first."""
 
+    LOCAL_FOLLOWER = auto()
+    """A follower in the client's zone."""
     FOLLOWER = auto()
     PRIMARY = auto()
     DAMAGED = auto()
@@ -118,7 +122,11 @@ class Topology:
     """Not thread-safe: `Monitor` holds its lock."""
 
     def __init__(
-        self, addresses: Sequence[str], max_lag: float | None, cluster_name: str | None = None
+        self,
+        addresses: Sequence[str],
+        max_lag: float | None,
+        cluster_name: str | None = None,
+        zone: str | None = None,
     ) -> None:
         self.nodes = [Node(address) for address in dict.fromkeys(addresses)]
         self.primary_lsn = 0
@@ -128,6 +136,7 @@ class Topology:
         self._max_lag_ms = 1000 * (DEFAULT_MAX_LAG_S if max_lag is None else max_lag)
         self._listed_nodes = list(self.nodes)
         self._cluster_name = cluster_name
+        self._zone = zone or None
         self._is_surveyed = False
         self._database_id: str | None = None
         self._highest_term = 0
@@ -354,4 +363,6 @@ class Topology:
             return ReadRank.DEGRADED
         if node.status.is_primary:
             return ReadRank.PRIMARY
-        return ReadRank.DAMAGED if node.status.is_damaged else ReadRank.FOLLOWER
+        if node.status.is_damaged:
+            return ReadRank.DAMAGED
+        return ReadRank.LOCAL_FOLLOWER if node.status.zone == self._zone else ReadRank.FOLLOWER

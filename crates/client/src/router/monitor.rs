@@ -30,8 +30,8 @@ pub struct Monitor {
     pub options: ClientOptions,
     topology: Mutex<Topology>,
     probe_end: Notify,
-    /// Mirrors [`Topology::get_confirmed_primary`] for the writes that wait for a change.
-    confirmed_primary: watch::Sender<Option<NodeIndex>>,
+    /// Mirrors [`Topology::get_confirmed_process`] for the writes that wait for a change.
+    confirmed_primary: watch::Sender<Option<(NodeIndex, u64)>>,
     /// Held by the one write that runs the search for all.
     search_lock: tokio::sync::Mutex<()>,
 }
@@ -89,7 +89,7 @@ impl Monitor {
     pub fn update_topology<T>(&self, update: impl FnOnce(&mut Topology) -> T) -> T {
         let mut topology = self.topology.lock();
         let result = update(&mut topology);
-        let primary = topology.get_confirmed_primary();
+        let primary = topology.get_confirmed_process();
         (self.confirmed_primary).send_if_modified(|old| std::mem::replace(old, primary) != primary);
         result
     }
@@ -150,7 +150,12 @@ impl Monitor {
 
     /// Returns a primary other than `node`, to which a write is about to be sent. A primary that
     /// is frozen or cut off closes no connection and sends no error, so silence starts a search.
-    pub async fn wait_for_successor(self: &Arc<Self>, node: NodeIndex) -> NodeIndex {
+    /// With the `run_id` of the write's connection, another process at the address of `node` counts too.
+    pub async fn wait_for_successor(
+        self: &Arc<Self>,
+        node: NodeIndex,
+        run_id: Option<u64>,
+    ) -> NodeIndex {
         let start_time = Instant::now();
         sleep(MIN_SEARCH_INTERVAL).await;
         let search = async {
@@ -166,33 +171,40 @@ impl Monitor {
                 }
             }
         };
+        let is_successor = |(primary, primary_run_id)| {
+            primary != node || run_id.is_some_and(|run_id| run_id != primary_run_id)
+        };
         // Boxed to keep the future of each request small.
-        Box::pin(self.wait_for_primary(|primary| primary != node, search)).await
+        Box::pin(self.wait_for_primary(is_successor, search)).await
     }
 
     /// Searches for a primary after `node` has failed a write that began at `start_time`. Returns
     /// once another node is confirmed, or `node` is confirmed anew.
     pub async fn search_primary(self: &Arc<Self>, node: NodeIndex, start_time: Instant) {
-        let is_still_confirmed = *self.confirmed_primary.borrow() == Some(node);
+        let is_still_confirmed = (self.confirmed_primary.borrow()).is_some_and(|it| it.0 == node);
         let search = async {
             let _guard = self.search_lock.lock().await;
             loop {
                 self.run_search_round(start_time).await;
             }
         };
-        (self.wait_for_primary(|primary| primary != node || !is_still_confirmed, search)).await;
+        (self.wait_for_primary(
+            |(primary, _)| primary != node || !is_still_confirmed,
+            search,
+        ))
+        .await;
     }
 
     async fn wait_for_primary(
         &self,
-        is_acceptable: impl Fn(NodeIndex) -> bool,
+        is_acceptable: impl Fn((NodeIndex, u64)) -> bool,
         search: impl Future<Output = Infallible>,
     ) -> NodeIndex {
         let mut receiver = self.confirmed_primary.subscribe();
         tokio::select! {
             biased;
             Ok(primary) = receiver.wait_for(|primary| primary.is_some_and(&is_acceptable)) => {
-                primary.expect("the condition excludes None")
+                primary.expect("the condition excludes None").0
             }
             never = search => match never {},
         }

@@ -36,6 +36,7 @@ pub type NodeIndex = usize;
 pub struct Status {
     database_id: String,
     cluster_name: String,
+    zone: String,
     /// Identifies the node's process.
     pub run_id: u64,
     term: u64,
@@ -56,6 +57,7 @@ impl From<Info> for Status {
         Self {
             database_id: get_text("database_id"),
             cluster_name: get_text("cluster_name"),
+            zone: get_text("zone"),
             run_id: get_number("run_id"),
             term: get_number("term"),
             log_term: info.get_log_term(),
@@ -80,6 +82,8 @@ pub struct NodeConnection {
 /// How suitable a node is for reads, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum ReadRank {
+    /// A follower in the client's zone.
+    LocalFollower,
     Follower,
     Primary,
     /// A current follower that reports damage. A snapshot could not leave it when it meets that.
@@ -127,6 +131,7 @@ pub struct Topology {
     listed_count: usize,
     uses_only_listed_nodes: bool,
     cluster_name: Option<String>,
+    zone: Option<String>,
     max_lag: Duration,
     /// Set once the first probes have ended. Until then, no answer decides the database id.
     is_surveyed: bool,
@@ -152,6 +157,7 @@ impl Topology {
             listed_count: 0,
             uses_only_listed_nodes: options.uses_only_listed_nodes,
             cluster_name: options.cluster_name.clone(),
+            zone: options.zone.clone().filter(|zone| !zone.is_empty()),
             max_lag: options.max_lag.unwrap_or(DEFAULT_MAX_LAG),
             is_surveyed: false,
             database_id: options.database_id.clone(),
@@ -354,6 +360,11 @@ impl Topology {
     /// Returns a node that has answered as a serving primary, and has failed nothing since.
     pub fn get_confirmed_primary(&self) -> Option<NodeIndex> {
         self.find_node(|node| self.is_serving_primary(node) && !node.has_failed_write)
+    }
+
+    /// As [`Self::get_confirmed_primary`], with the run id of its process.
+    pub fn get_confirmed_process(&self) -> Option<(NodeIndex, u64)> {
+        (self.get_confirmed_primary()).map(|index| (index, self.nodes[index].status.run_id))
     }
 
     /// Returns whether a probe that began after `time` has confirmed the node as the primary.
@@ -619,6 +630,8 @@ impl Topology {
             ReadRank::Primary
         } else if node.status.is_damaged {
             ReadRank::Damaged
+        } else if self.zone.as_ref() == Some(&node.status.zone) {
+            ReadRank::LocalFollower
         } else {
             ReadRank::Follower
         }

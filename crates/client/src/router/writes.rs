@@ -35,7 +35,7 @@ impl Router {
     pub async fn execute_on_primary(&self, command: &Command) -> Outcome<Value> {
         self.retry_on_primary(|node| async move {
             let open = self
-                .until_replaced(node, self.get_eligible_connection(node))
+                .until_replaced(node, None, self.get_eligible_connection(node))
                 .await?;
             let reply = open.connection.execute_command(command);
             let result = self.wait_for_primary_reply(node, &open, reply).await;
@@ -58,7 +58,7 @@ impl Router {
                 }
                 self.monitor.lock_topology().check_primary(node)
             };
-            self.until_replaced(node, probe).await.map(|()| node)
+            self.until_replaced(node, None, probe).await.map(|()| node)
         });
         outcome.await.result
     }
@@ -88,7 +88,7 @@ impl Router {
         reply: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let reply = connection.wait_with_timeout(self.get_options().request_timeout, reply);
-        let result = self.until_replaced(node, reply).await;
+        let result = self.until_replaced(node, Some(status.run_id), reply).await;
         let term_check = self.monitor.lock_topology().check_connection(node, status);
         match term_check.and(result) {
             Err(Error::Ineligible { reason, .. }) => {
@@ -101,12 +101,13 @@ impl Router {
     async fn until_replaced<T>(
         &self,
         node: NodeIndex,
+        run_id: Option<u64>,
         operation: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         tokio::select! {
             biased;
             result = operation => result,
-            successor = self.monitor.wait_for_successor(node) => Err(Error::Ineligible {
+            successor = self.monitor.wait_for_successor(node, run_id) => Err(Error::Ineligible {
                 address: self.get_address(node),
                 reason: format!("{} has become the primary", self.get_address(successor)),
             }),

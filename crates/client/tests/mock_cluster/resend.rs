@@ -39,6 +39,18 @@ async fn schema_change_whose_fence_fails_is_ambiguous() {
 }
 
 #[tokio::test]
+async fn rejection_of_a_schema_change_is_definite_once_its_lost_attempt_is_fenced() {
+    let primary = MockNode::start("primary", &[DISCONNECT, "-ERR limit", "$-1"]).await;
+    let client = Client::connect([&primary.address]).await.unwrap();
+    let error = client.create_table("t", &[], None).await.unwrap_err();
+    assert!(!error.is_ambiguous(), "{error}");
+    assert_eq!(error.get_code(), Some(ErrorCode::Invalid));
+    let requests = primary.get_requests();
+    let id = requests[0].split(' ').nth(1).unwrap();
+    assert_eq!(requests[2], format!("COMMIT.RESOLVE {id} AFTER 3"));
+}
+
+#[tokio::test]
 async fn schema_commands_name_the_version_of_their_refusal() {
     let conflict =
         "-CONFLICT VERSION 3 is outdated: table \"schema_version=1\" has schema_version=5";

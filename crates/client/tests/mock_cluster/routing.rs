@@ -213,6 +213,60 @@ async fn connection_keeps_its_term_after_its_address_moves() {
 }
 
 #[tokio::test]
+async fn write_in_flight_moves_to_a_new_process_at_the_same_address() {
+    let lost = MockNode::start("primary", &[HANG]).await;
+    let successor = MockNode::start("primary", &[":900"]).await;
+    successor.set_info("run_id", "2");
+    successor.set_info("term", "2");
+    let options = ClientOptions {
+        request_timeout: Duration::from_secs(3600),
+        ..ClientOptions::default()
+    };
+    let client = Client::connect_with_options([&lost.address], options);
+    let (client, transaction) = (client.await.unwrap(), build_transaction());
+    let replace_process = async {
+        while lost.get_requests().is_empty() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        lost.move_address(&successor);
+        lost.freeze();
+    };
+    let (lsn, ()) = tokio::join!(
+        run_with_timeout(client.commit(&transaction)),
+        replace_process
+    );
+    assert_eq!(lsn, 900);
+}
+
+#[tokio::test]
+async fn reads_prefer_the_followers_of_the_own_zone() {
+    let primary = MockNode::start("primary", &[]).await;
+    let distant = MockNode::start("follower", &[EMPTY_READ; 100]).await;
+    let local = MockNode::start("follower", &[EMPTY_READ; 100]).await;
+    for (node, zone) in [(&primary, "east"), (&distant, "west"), (&local, "east")] {
+        node.set_info("zone", zone);
+    }
+    let options = ClientOptions {
+        zone: Some("east".into()),
+        ..ClientOptions::default()
+    };
+    let addresses = [&primary, &distant, &local].map(|node| &node.address);
+    let client = Client::connect_with_options(addresses, options)
+        .await
+        .unwrap();
+    for (expected, role) in [(&local, "follower"), (&distant, DISCONNECT)] {
+        local.set_info("role", role);
+        let wait_for_readers = async {
+            while client.list_read_addresses() != [expected.address.clone()] {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            Ok(())
+        };
+        run_with_timeout(wait_for_readers).await;
+    }
+}
+
+#[tokio::test]
 async fn silent_connection_is_replaced_although_every_call_is_cancelled() {
     let primary = MockNode::start("primary", &[[HANG].as_slice(), &[":4"; 1000]].concat()).await;
     let options = ClientOptions {
