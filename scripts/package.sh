@@ -15,7 +15,8 @@ install_files() {
     install -D --strip "$waybill" "$1/bin/waybill"
     install -D --mode 644 --target-directory "$share/doc/waybill" README.md CHANGELOG.md LICENSE
     install -D --mode 644 --target-directory "$share/doc/waybill/docs" docs/*.*
-    install -D --mode 644 --target-directory "$share/doc/waybill/deploy" deploy/{alerts.yml,waybill.*}
+    install -D --mode 644 --target-directory "$share/doc/waybill/deploy" deploy/{alerts.yml,grafana-dashboard.json,waybill.*}
+    cp -r deploy/kubernetes "$share/doc/waybill/deploy"
     mkdir -p "$share"/{bash-completion/completions,zsh/vendor-completions,fish/vendor_completions.d}
     "$waybill" completions bash >"$share/bash-completion/completions/waybill"
     "$waybill" completions zsh >"$share/zsh/vendor-completions/_waybill"

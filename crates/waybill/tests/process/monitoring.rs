@@ -86,13 +86,15 @@ fn metrics_count_every_request_of_every_thread() {
 }
 
 #[test]
-fn example_alerts_use_only_existing_metrics() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
-    let alerts = std::fs::read_to_string(path).unwrap();
+fn example_alerts_and_dashboard_use_only_existing_metrics() {
+    let queries = concat!(
+        include_str!("../../../../deploy/alerts.yml"),
+        include_str!("../../../../deploy/grafana-dashboard.json")
+    );
     let metrics = Node::create_primary(HTTP_OPTION)
         .fetch_page("/metrics")
         .body;
-    let words = alerts.split(|character: char| !character.is_alphanumeric() && character != '_');
+    let words = queries.split(|character: char| !character.is_alphanumeric() && character != '_');
     let names: Vec<_> = words.filter(|word| word.starts_with("waybill_")).collect();
     assert!(names.len() > 10);
     for name in names {
