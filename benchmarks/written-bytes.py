@@ -2,6 +2,7 @@
 """Runs `waybill bench`, and prints the bytes that each node writes per measured commit, by purpose.
 
 usage: GENERATOR=benchmarks/written-bytes.py benchmarks/ledger-load.sh [BENCH_OPTION ...]
+  PRINT_WINDOWS  if set, also prints each window's commit latency and the MB/s of all nodes
 
 A node's bytes are those that its threads pass to the kernel. The device's figures include the file
 system's metadata and all other processes, and are absent on tmpfs.
@@ -85,6 +86,15 @@ def print_bytes(first: Sample, last: Sample, commit_rate: int) -> None:
     print(*figures, sep=", ")
 
 
+def print_window(first: Sample, last: Sample, window: dict[str, Any]) -> None:
+    written_bytes = sum(last.node_bytes, Counter[str]()) - sum(first.node_bytes, Counter[str]())
+    megabyte_seconds = 1e6 * (last.time - first.time)
+    print(
+        "{p50:.0f}/{p99:.0f}/{max:.0f}".format(**window["commits"]["latency_ms"]),
+        *(f"{written_bytes[purpose] / megabyte_seconds:.0f}" for purpose in PURPOSE_BY_THREAD.values()),
+    )
+
+
 def main() -> int:
     waybill = os.environ.get("WAYBILL", "target/release/waybill")
     command = [waybill, "bench", "--json", *sys.argv[1:]]
@@ -97,6 +107,8 @@ def main() -> int:
                 samples.append(take_sample())
             if record["type"] == "window":
                 windows.append(record)
+                if "PRINT_WINDOWS" in os.environ:
+                    print_window(samples[-2], samples[-1], record)
             elif record["type"] == "message":
                 print(line, end="", file=sys.stderr)
             elif record["type"] == "summary":
