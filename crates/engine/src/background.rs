@@ -162,7 +162,7 @@ impl Database {
         }
         damage_result?;
         // Only a node whose syncs delay replies pays for writing a segment twice.
-        let space = if self.is_sync_awaited() && read_switch("X_ZERO", 1.0) > 0.0 {
+        let space = if self.is_sync_awaited() {
             SpareSpace::ZeroFilled
         } else {
             SpareSpace::Allocated
@@ -217,10 +217,6 @@ impl Database {
 
     /// A member of a synchronous cluster can become the primary at any moment, so it gets no scale.
     fn get_checkpoint_scale(&self) -> f64 {
-        static SCALE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| read_switch("X_SCALE", 0.0));
-        if *SCALE > 0.0 {
-            return *SCALE * self.background.checkpoint_scale_factor;
-        }
         if !self.is_follower()
             || self.is_synchronous()
             || !self.options.get_memory_plan().is_large()
@@ -316,8 +312,4 @@ impl Database {
         }
         result
     }
-}
-
-pub(crate) fn read_switch(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |text| text.parse().unwrap())
 }

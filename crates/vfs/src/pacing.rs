@@ -18,11 +18,6 @@ pub const BULK_REQUEST_BYTES: usize = 256 << 10;
 const MAX_IDLE_TIME: Duration = Duration::from_millis(10);
 
 static IDLE_RATIO: Mutex<Option<f32>> = Mutex::new(None);
-static PERIOD: Mutex<Duration> = Mutex::new(Duration::ZERO);
-/// Experiment.
-pub fn set_bulk_rate(rate: Option<f64>) {
-    *PERIOD.lock() = rate.map_or(Duration::ZERO, |rate| Duration::from_secs_f64(BULK_REQUEST_BYTES as f64 / rate));
-}
 static NEXT_REQUEST_TIME: Mutex<Option<Instant>> = Mutex::new(None);
 
 /// Lets only one deferrable request at a time compete with the urgent ones.
@@ -55,8 +50,7 @@ pub fn run_bulk_request<T>(request: impl FnOnce() -> T) -> T {
     }
     let start_time = Instant::now();
     let result = request();
-    let elapsed = start_time.elapsed();
-    let idle_time = elapsed.mul_f32(idle_ratio).min(MAX_IDLE_TIME).max(PERIOD.lock().saturating_sub(elapsed));
+    let idle_time = start_time.elapsed().mul_f32(idle_ratio).min(MAX_IDLE_TIME);
     *next_request_time = Some(Instant::now() + idle_time);
     MutexGuard::unlock_fair(next_request_time);
     queue_guard.into_iter().for_each(MutexGuard::unlock_fair);

@@ -72,10 +72,6 @@ impl<S: Send + Sync> Store<S> {
         self.compactor
             .written_bytes
             .fetch_add(written_bytes, Ordering::Relaxed);
-        if std::env::var("X_TRACE").is_ok() {
-            let line = format!("{} table {} bottom {} done {} wrote {} inputs {:?}\n", std::process::id(), job.table, job.is_bottom, next_key.is_none(), written_bytes >> 20, Vec::from_iter(inputs.iter().map(|run| run.totals.length >> 20)));
-            std::io::Write::write_all(&mut std::fs::File::options().append(true).create(true).open(std::env::var("X_TRACE").unwrap()).unwrap(), line.as_bytes()).unwrap();
-        }
         let mut replacement = vec![output];
         match next_key {
             Some(key) => replacement.extend(inputs.iter().map(|run| run.trim_start(&key))),
