@@ -9,9 +9,10 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use waybill_store::{CacheUsage, Store, WriteLoad};
 use waybill_vfs::StorageError;
-use waybill_wal::{Log, LogScrubber, Lsn, SpareSpace};
+use waybill_wal::{Log, LogScrubber, Lsn};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::bulk_pacing::BulkPacing;
 use crate::log_retention::LogAges;
 use crate::segment_reports::SegmentReports;
 use crate::write_load::WriteLoadMeter;
@@ -52,6 +53,7 @@ pub(crate) struct Background {
     pub checkpoint: watch::Sender<CheckpointStatus>,
     pub corruption: Mutex<Option<StorageError>>,
     pub segment_reports: SegmentReports,
+    pub pacing: BulkPacing,
     /// The error of each stage that has not succeeded since.
     pub errors: Mutex<BTreeMap<Stage, StorageError>>,
     /// Followers apply the same log, and would all flush at the same moment with equal scales.
@@ -79,6 +81,7 @@ impl Background {
             checkpoint: watch::Sender::default(),
             corruption: Mutex::default(),
             segment_reports: SegmentReports::default(),
+            pacing: BulkPacing::default(),
             errors: Mutex::default(),
             checkpoint_scale_factor: 1.0
                 - CHECKPOINT_SCALE_SPREAD * (hash as f64 / u64::MAX as f64),
@@ -161,12 +164,7 @@ impl Database {
             self.log.remove_surplus_spares()?;
         }
         damage_result?;
-        // Only a node whose syncs delay replies pays for writing a segment twice.
-        let space = if self.is_sync_awaited() {
-            SpareSpace::ZeroFilled
-        } else {
-            SpareSpace::Allocated
-        };
+        let space = self.choose_spare_space();
         // A merge can fill a low disk for a moment, which the log survives with its spare segments.
         let has_worked =
             self.get_disk_level() < DiskLevel::Critical && self.log.prepare_segment(space)?;
@@ -268,7 +266,7 @@ impl Database {
         Ok(true)
     }
 
-    fn get_scrub_bytes_per_second(&self) -> f64 {
+    pub(crate) fn get_scrub_bytes_per_second(&self) -> f64 {
         let stored_bytes = self.store.get_file_bytes() + self.log.get_retained_bytes();
         (stored_bytes as f64 / self.options.scrub_period.as_secs_f64())
             .max(MIN_SCRUB_BYTES_PER_SECOND)

@@ -12,6 +12,7 @@
 //! [`Database::start_threads`] runs them on threads, and a simulator runs them in any order.
 
 mod background;
+mod bulk_pacing;
 mod catalog;
 mod clock;
 mod commit;

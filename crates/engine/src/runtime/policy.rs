@@ -17,12 +17,6 @@ const MAX_THROTTLE_SECONDS: f64 = 0.5;
 /// The time between a follower's groups while no reader waits for one. Each takes six requests from
 /// a device that may be shared.
 pub const FOLLOWER_GROUP_INTERVAL: Duration = Duration::from_millis(20);
-/// From this pressure on, bulk requests no longer take turns. On a saturated device, one request at
-/// a time is too slow even without idle time.
-const UNPACED_PRESSURE: f64 = 0.25;
-/// The idle time shrinks once a restart would replay more than this fraction of the checkpoint
-/// interval, and is zero one interval later.
-const REGULAR_REPLAY_FRACTION: f64 = 0.75;
 
 /// Returns by how many bytes of log the replies may precede replay, which reads on the primary then
 /// wait for. A store `pressure` at which the sequencer slows down may soon stop replay.
@@ -50,13 +44,6 @@ pub fn get_sequencer_delay(
     }
 }
 
-/// Returns the idle time after each bulk request as a multiple of its duration, or `None` if bulk
-/// requests must not be paced. A restart would replay `replay_fraction` of a checkpoint interval.
-pub fn get_bulk_idle_ratio(replay_fraction: f64, pressure: f64) -> Option<f32> {
-    let urgency = (replay_fraction - REGULAR_REPLAY_FRACTION).max(2.0 * pressure);
-    (pressure < UNPACED_PRESSURE).then_some((1.0 - urgency).max(0.0) as f32)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -72,13 +59,5 @@ mod tests {
             let delay = get_sequencer_delay(300_000, pressure, has_backlog, None);
             assert_eq!(delay.as_micros(), expected_us, "pressure={pressure}");
         }
-    }
-
-    #[test]
-    fn bulk_requests_speed_up_with_a_backlog() {
-        assert_eq!(get_bulk_idle_ratio(0.5, 0.0), Some(1.0));
-        assert_eq!(get_bulk_idle_ratio(1.25, 0.0), Some(0.5));
-        assert_eq!(get_bulk_idle_ratio(0.5, 0.125), Some(0.75));
-        assert_eq!(get_bulk_idle_ratio(0.5, 0.25), None);
     }
 }

@@ -57,11 +57,24 @@ pub(crate) struct QueuedBytes {
     pub staged: u64,
 }
 
+struct TrackedMemtable {
+    memtable: Arc<Memtable>,
+    is_staged: bool,
+}
+
+impl TrackedMemtable {
+    fn get_inserted_bytes(&self) -> u64 {
+        u64::from(!self.is_staged) * self.memtable.get_memory_bytes()
+    }
+}
+
 /// Tracks each memtable from its creation until its memory is freed.
 #[derive(Default)]
 pub(crate) struct FlushQueue {
     /// One reference to every memtable, so that no reader drops the last one.
-    memtables: Mutex<Vec<Arc<Memtable>>>,
+    memtables: Mutex<Vec<TrackedMemtable>>,
+    /// The inserted bytes of the freed memtables. Changes only while `memtables` is locked.
+    freed_inserted_bytes: AtomicU64,
     /// Oldest first. A slot that is being flushed is not here.
     sealed_slots: Mutex<VecDeque<SealedSlot>>,
     /// Includes the slots that are being flushed.
@@ -79,7 +92,7 @@ impl FlushQueue {
     ) -> OpenMemtable {
         let writer = MemtableWriter::new(operator);
         let memtable = writer.get_memtable();
-        self.memtables.lock().push(memtable.clone());
+        self.track_memtable(memtable, origin.is_some());
         let slot = Arc::new(LayerSlot {
             table,
             key_prefix,
@@ -87,6 +100,13 @@ impl FlushQueue {
             layer: Mutex::new(Layer::Memory(memtable.clone(), RangeTombstones::default())),
         });
         OpenMemtable { writer, slot }
+    }
+
+    fn track_memtable(&self, memtable: &Arc<Memtable>, is_staged: bool) {
+        self.memtables.lock().push(TrackedMemtable {
+            memtable: memtable.clone(),
+            is_staged,
+        });
     }
 
     /// Frees all but the newest entry of each key. No view may have the slot of `memtable`.
@@ -98,7 +118,7 @@ impl FlushQueue {
         let mut writer = MemtableWriter::new(operator);
         writer.insert_batch(&Vec::from_iter(memtable.iter_entries()));
         let copy = writer.get_memtable();
-        self.memtables.lock().push(copy.clone());
+        self.track_memtable(copy, memtable.slot.origin.is_some());
         *memtable.slot.layer.lock() = Layer::Memory(copy.clone(), RangeTombstones::default());
         memtable.writer = writer;
         self.free_unused_memtables();
@@ -146,14 +166,20 @@ impl FlushQueue {
 
     /// Returns whether any memtable was freed.
     pub fn free_unused_memtables(&self) -> bool {
-        let is_unused = |memtable: &mut Arc<Memtable>| Arc::strong_count(memtable) == 1;
-        let unused: Vec<_> = self.memtables.lock().extract_if(.., is_unused).collect();
+        let is_unused = |tracked: &mut TrackedMemtable| Arc::strong_count(&tracked.memtable) == 1;
+        let mut memtables = self.memtables.lock();
+        let unused: Vec<_> = memtables.extract_if(.., is_unused).collect();
+        let inserted_bytes = unused.iter().map(TrackedMemtable::get_inserted_bytes).sum();
+        (self.freed_inserted_bytes).fetch_add(inserted_bytes, Ordering::Relaxed);
+        drop(memtables);
         !unused.is_empty()
     }
 
     pub fn get_memtable_bytes(&self) -> u64 {
         let memtables = self.memtables.lock();
-        let sizes = memtables.iter().map(|memtable| memtable.get_memory_bytes());
+        let sizes = memtables
+            .iter()
+            .map(|tracked| tracked.memtable.get_memory_bytes());
         sizes.sum()
     }
 
@@ -180,6 +206,14 @@ impl<S> Store<S> {
             }
             Ok(checkpoint_result? | flush_result?)
         })
+    }
+
+    /// Returns the memory that writes, other than staged ones, have taken since the store was opened.
+    pub fn get_inserted_bytes(&self) -> u64 {
+        let queue = &self.flush_queue;
+        let memtables = queue.memtables.lock();
+        let sizes = memtables.iter().map(TrackedMemtable::get_inserted_bytes);
+        queue.freed_inserted_bytes.load(Ordering::Relaxed) + sizes.sum::<u64>()
     }
 
     /// Returns whether [`Self::run_flush`] works on a checkpoint that lets files be removed.
