@@ -26,8 +26,8 @@ const LOG_SCRUB_STEP_BYTES: usize = 4 << 20;
 const FILE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A larger node checks the existence of all its files less often, so that this takes a constant share of a core.
 const LISTED_BYTES_PER_CHECK: u64 = 128 << 30;
-/// Each follower lowers its checkpoint scale by up to this fraction.
-const CHECKPOINT_SCALE_SPREAD: f64 = 0.25;
+/// Each node lowers the size of its memtables by up to this fraction.
+const MEMTABLE_SIZE_SPREAD: f64 = 0.25;
 
 /// The newest durable checkpoint.
 #[derive(Clone, Debug, Default)]
@@ -56,8 +56,8 @@ pub(crate) struct Background {
     pub pacing: BulkPacing,
     /// The error of each stage that has not succeeded since.
     pub errors: Mutex<BTreeMap<Stage, StorageError>>,
-    /// Followers apply the same log, and would all flush at the same moment with equal scales.
-    checkpoint_scale_factor: f64,
+    /// All nodes apply the same log, and would flush at the same moments with equal memtables.
+    memtable_size_factor: f64,
     write_load: Mutex<WriteLoadMeter>,
     pub(crate) log_ages: Mutex<LogAges>,
     scrub: Mutex<Scrub>,
@@ -83,8 +83,7 @@ impl Background {
             segment_reports: SegmentReports::default(),
             pacing: BulkPacing::default(),
             errors: Mutex::default(),
-            checkpoint_scale_factor: 1.0
-                - CHECKPOINT_SCALE_SPREAD * (hash as f64 / u64::MAX as f64),
+            memtable_size_factor: 1.0 - MEMTABLE_SIZE_SPREAD * (hash as f64 / u64::MAX as f64),
             write_load: Mutex::new(WriteLoadMeter::new(now)),
             log_ages: Mutex::default(),
             scrub: Mutex::new(scrub),
@@ -153,7 +152,9 @@ impl Database {
         let marker_result =
             (self.store).persist_damage(|error| tracing::error!(%error, "stored data is damaged"));
         let plan = self.options.get_memory_plan();
-        (self.store).set_checkpoint_bytes(plan.get_memtable_bytes(self.get_checkpoint_scale()));
+        let index_bytes = self.commit_ids.get_reserved_bytes() + self.store.get_pinned_bytes();
+        let size_factor = self.background.memtable_size_factor;
+        (self.store).set_checkpoint_bytes(plan.get_memtable_bytes(index_bytes, size_factor));
         let required_after = self.background.checkpoint.borrow().replay_after_lsn;
         // A header that cannot be repaired must not stop the truncation that removes it.
         let damage_result = self.handle_log_damage(required_after);
@@ -206,22 +207,6 @@ impl Database {
     /// See [`Store::set_cache_bytes`](waybill_store::Store::set_cache_bytes).
     pub fn set_cache_bytes(&self, bytes: u64) {
         self.store.set_cache_bytes(bytes);
-    }
-
-    /// Returns the log after which a checkpoint is due.
-    pub(crate) fn get_checkpoint_interval_bytes(&self) -> u64 {
-        (self.options.checkpoint_interval_bytes as f64 * self.get_checkpoint_scale()) as u64
-    }
-
-    /// A member of a synchronous cluster can become the primary at any moment, so it gets no scale.
-    fn get_checkpoint_scale(&self) -> f64 {
-        if !self.is_follower()
-            || self.is_synchronous()
-            || !self.options.get_memory_plan().is_large()
-        {
-            return 1.0;
-        }
-        (self.options.follower_checkpoint_scale * self.background.checkpoint_scale_factor).max(1.0)
     }
 
     pub(crate) fn run_scrub(&self) -> Result<bool, StorageError> {

@@ -106,7 +106,7 @@ impl Database {
                     + self.get_scrub_bytes_per_second()
             }),
             replay_fraction: self.log.get_frame_bytes_after(checkpoint_lsn) as f64
-                / self.get_checkpoint_interval_bytes() as f64,
+                / self.options.checkpoint_interval_bytes as f64,
             pressure: self.store.get_pressure(),
         };
         demand.choose_pace()

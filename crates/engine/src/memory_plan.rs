@@ -17,6 +17,8 @@ const MIN_HEADROOM_BYTES: u64 = 100 * MIB;
 const MIN_LARGE_LIMIT_BYTES: u64 = 2048 * MIB;
 /// Under such a limit, each import evicts cached rows of twice this size: a staging and its spill.
 const MAX_SMALL_STAGING_BYTES: u64 = 32 * MIB;
+/// A restart replays up to two memtables, at about 400 MB/s.
+const MAX_MEMTABLE_BYTES: u64 = 512 * MIB;
 
 /// The budgets that follow from one memory limit.
 #[derive(Clone, Copy, Debug)]
@@ -142,11 +144,18 @@ impl MemoryPlan {
         options
     }
 
-    /// Returns the size at which memtables are sealed, if checkpoints are `scale` times as large as
-    /// by default.
-    pub(crate) fn get_memtable_bytes(self, scale: f64) -> u64 {
-        let scaled_bytes = self.get_store_options().checkpoint_bytes as f64 * scale;
-        (scaled_bytes as u64).min(self.get_pool_bytes() / 5)
+    /// Returns the size at which memtables are sealed. Larger ones are merged less often, so under a
+    /// large limit they grow to `size_factor` of a share of what the indexes of commit ids and files,
+    /// which have `index_bytes`, leave.
+    pub(crate) fn get_memtable_bytes(self, index_bytes: u64, size_factor: f64) -> u64 {
+        let options = self.get_store_options();
+        if !self.is_large() {
+            return options.checkpoint_bytes;
+        }
+        let free_bytes =
+            (self.get_pool_bytes()).saturating_sub(options.staging_bytes + index_bytes);
+        let max_bytes = (free_bytes / 5).min(MAX_MEMTABLE_BYTES);
+        ((max_bytes as f64 * size_factor) as u64).max(options.checkpoint_bytes)
     }
 
     /// Returns the limit on the index of the commit ids. Every commit probes all of it, so it has
@@ -184,6 +193,21 @@ mod tests {
                 cache_mib * 100 >= limit_mib * min_percent,
                 "limit_mib={limit_mib}, cache_mib={cache_mib}"
             );
+        }
+    }
+
+    #[test]
+    fn memtables_grow_only_into_the_memory_that_indexes_leave() {
+        for (limit_mib, index_mib, size_factor, expected_mib) in [
+            (1024, 0, 1.0, 58),
+            (4096, 0, 1.0, 512),
+            (4096, 0, 0.75, 384),
+            (4096, 1000, 1.0, 351),
+            (4096, 2400, 1.0, 192),
+        ] {
+            let plan = MemoryPlan::new(limit_mib * MIB);
+            let bytes = plan.get_memtable_bytes(index_mib * MIB, size_factor);
+            assert_eq!(bytes / MIB, expected_mib, "{limit_mib}, {index_mib}");
         }
     }
 }

@@ -32,9 +32,6 @@ pub struct DatabaseOptions {
     pub log_retention_store_fraction: f64,
     /// A checkpoint starts after at most this much log.
     pub checkpoint_interval_bytes: u64,
-    /// The most by which an asynchronous follower multiplies that interval and its memtables. No
-    /// commit waits for its restart, and larger checkpoints write less. It needs a large memory limit.
-    pub follower_checkpoint_scale: f64,
     /// Writes are refused while the disk has less free space than this.
     pub disk_reserve_bytes: u64,
     /// The time of service for which a commit id is remembered.
@@ -64,8 +61,7 @@ impl Default for DatabaseOptions {
             log_retention_bytes: 4 << 30,
             log_retention_time: Duration::from_secs(120),
             log_retention_store_fraction: 0.0,
-            checkpoint_interval_bytes: 256 << 20,
-            follower_checkpoint_scale: 2.5,
+            checkpoint_interval_bytes: 640 << 20,
             disk_reserve_bytes: 512 << 20,
             commit_id_retention: Duration::from_secs(600),
             import_timeout: Duration::from_secs(60),

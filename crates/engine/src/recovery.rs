@@ -90,6 +90,9 @@ pub(crate) fn recover(
         metadata.state.commit_ids.expiry_lsn,
         options.get_memory_plan().get_commit_id_bytes(),
     )?;
+    // The last process may have left two memtables of this size to replay.
+    let id_bytes = id_writer.get_shared().get_reserved_bytes();
+    store.set_checkpoint_bytes(options.get_memory_plan().get_memtable_bytes(id_bytes, 1.0));
     let log_options = options.get_log_options();
     let try_open_log = || {
         open_log(

@@ -96,10 +96,9 @@ pub struct ServeOptions {
     /// 0s if --log-retention is set]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub log_retention_time: Option<Duration>,
-    /// Maximum log between two checkpoints [default: 256MiB, but up to 640MiB on an asynchronous
-    /// follower]
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
-    pub checkpoint_interval: Option<u64>,
+    /// Maximum log between two checkpoints
+    #[arg(long, value_name = "SIZE", default_value = "640MiB", value_parser = parse_size)]
+    pub checkpoint_interval: u64,
     /// Refuse writes while the disk has less free space than this
     #[arg(long, value_name = "SIZE", default_value = "512MiB", value_parser = parse_size)]
     pub disk_reserve: u64,
@@ -195,12 +194,7 @@ impl ServeOptions {
                 Some(_) => 0.0,
                 None => LOG_RETENTION_STORE_FRACTION,
             },
-            checkpoint_interval_bytes: self
-                .checkpoint_interval
-                .unwrap_or(defaults.checkpoint_interval_bytes),
-            follower_checkpoint_scale: self
-                .checkpoint_interval
-                .map_or(defaults.follower_checkpoint_scale, |_| 1.0),
+            checkpoint_interval_bytes: self.checkpoint_interval,
             disk_reserve_bytes: self.disk_reserve,
             commit_id_retention: self.commit_id_retention,
             import_timeout: self.import_timeout,

@@ -90,7 +90,6 @@ impl Settings {
             log_retention_store_fraction: 0.0,
             scrub_period: DatabaseOptions::default().scrub_period,
             checkpoint_interval_bytes: choose_size(1 << 10..512 << 10),
-            follower_checkpoint_scale: DatabaseOptions::default().follower_checkpoint_scale,
             descriptor_limit: DatabaseOptions::default().descriptor_limit,
             insert_thread_count: 1,
             min_queued_row_count: [usize::MAX, 16, 4][seed as usize / 7 % 3],

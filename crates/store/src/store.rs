@@ -280,6 +280,11 @@ impl<S> Store<S> {
         self.row_cache.set_capacity(bytes - block_bytes);
     }
 
+    /// Returns the memory of the pinned indexes and filters.
+    pub fn get_pinned_bytes(&self) -> u64 {
+        self.directory.cache.get_pinned_bytes()
+    }
+
     /// Returns the size and the capacity of the caches.
     pub fn get_cache_usage(&self) -> CacheUsage {
         let row_bytes = self.row_cache.get_statistics().used_bytes;
@@ -397,7 +402,7 @@ impl<S> Store<S> {
             flushed_bytes: self.flush_queue.get_written_bytes(),
             compacted_bytes: self.compactor.get_written_bytes(),
             file_bytes: tables.iter().map(|table| table.file_bytes).sum(),
-            pinned_bytes: self.directory.cache.get_pinned_bytes(),
+            pinned_bytes: self.get_pinned_bytes(),
             unpinnable_index_bytes: Some(index_bytes)
                 .filter(|&bytes| bytes > self.directory.cache.get_max_pinned_bytes()),
             row_cache: self.row_cache.get_statistics(),
