@@ -25,7 +25,7 @@ const UNPACED_PRESSURE: f64 = 0.25;
 /// no pauses one interval later.
 const REGULAR_REPLAY_FRACTION: f64 = 1.25;
 
-/// The exponentially weighted rate of a counter.
+/// The exponentially weighted rate of the increases of a counter.
 #[derive(Clone, Copy, Default)]
 struct RateMeter {
     last_sample: Option<(Duration, u64)>,
@@ -49,6 +49,8 @@ pub(crate) struct BulkPacing {
     /// also loads the disk.
     inserts: Mutex<RateMeter>,
     log_writes: Mutex<RateMeter>,
+    /// Cold scans waste this much of the disk until their runs are merged.
+    paid_merges: Mutex<RateMeter>,
     /// Somebody waits for a checkpoint with at least this LSN.
     awaited_checkpoint_lsn: AtomicU64,
 }
@@ -90,6 +92,7 @@ impl Database {
         let (pacing, now) = (&self.background.pacing, self.clock.get_monotonic_time());
         (pacing.inserts.lock()).add_sample(now, self.store.get_inserted_bytes());
         (pacing.log_writes.lock()).add_sample(now, self.log.get_written_bytes());
+        (pacing.paid_merges.lock()).add_sample(now, self.store.get_paid_merge_bytes());
         let checkpoint_lsn = self.get_checkpoint_lsn();
         let insert_rate = pacing.inserts.lock().bytes_per_second;
         let is_limited = insert_rate >= MIN_LIMITED_BYTES_PER_SECOND
@@ -103,6 +106,7 @@ impl Database {
             regular_bytes_per_second: is_limited.then(|| {
                 BULK_BYTES_PER_INSERTED_BYTE * insert_rate
                     + zero_filling_rate
+                    + pacing.paid_merges.lock().bytes_per_second
                     + self.get_scrub_bytes_per_second()
             }),
             replay_fraction: self.log.get_frame_bytes_after(checkpoint_lsn) as f64

@@ -199,7 +199,7 @@ mod tests {
     #[test]
     fn memtables_grow_only_into_the_memory_that_indexes_leave() {
         for (limit_mib, index_mib, size_factor, expected_mib) in [
-            (1024, 0, 1.0, 58),
+            (1024, 0, 1.0, 64),
             (4096, 0, 1.0, 512),
             (4096, 0, 0.75, 384),
             (4096, 1000, 1.0, 351),

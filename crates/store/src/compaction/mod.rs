@@ -112,6 +112,13 @@ impl<S> Store<S> {
         (backlog - self.options.merge_ratio.ceil()).max(0.0) / BACKLOG_PER_PRESSURE
     }
 
+    /// Returns the length of the merges that cold scans have paid for. A merge lowers it.
+    pub fn get_paid_merge_bytes(&self) -> u64 {
+        let checkpoint = self.get_checkpoint();
+        let runs = checkpoint.tables.values().flat_map(|table| &table.runs);
+        runs.map(|run| read_cost::get_surplus_read_bytes(run)).sum()
+    }
+
     /// Makes running and later compactions return early, for a shutdown.
     pub fn interrupt(&self) {
         self.compactor.is_interrupted.store(true, Ordering::Relaxed);

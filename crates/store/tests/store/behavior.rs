@@ -419,3 +419,17 @@ fn manifest_has_few_of_the_long_keys_of_a_run() {
     let manifest_bytes = fixture.store.get_checkpoint().encode().len();
     assert!(manifest_bytes < 5 * 4096, "manifest_bytes={manifest_bytes}");
 }
+
+#[test]
+fn inserted_bytes_include_flushed_rows_and_exclude_imports() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    fixture.put_rows(0..1000);
+    let inserted_bytes = fixture.store.get_inserted_bytes();
+    assert!(inserted_bytes >= 100_000, "{inserted_bytes}");
+    let keys = Vec::from_iter((0..3000).map(format_key));
+    fixture.import_operand(&keys, &[7; 100]);
+    fixture.complete_checkpoint();
+    fixture.run_compactions();
+    assert_eq!(fixture.store.get_statistics().memtable_bytes, 0);
+    assert_eq!(fixture.store.get_inserted_bytes(), inserted_bytes);
+}
