@@ -51,7 +51,7 @@ pub struct StoreOptions {
     /// The free disk space that compaction leaves to the work that frees space. With 0, it ignores
     /// the free space.
     pub disk_reserve_bytes: u64,
-    /// Runs are merged once the result is this many times larger than the largest of them. Long
+    /// Runs are merged once the result is this many times larger than the largest of them. Longer
     /// runs need a multiple of it.
     pub merge_ratio: f64,
     /// The number of runs in a table at which compaction merges regardless of `merge_ratio`.
@@ -77,7 +77,7 @@ impl StoreOptions {
             merge_thread_count: 1,
             file_bytes: (memory_limit_bytes / 4).min(128 * MIB),
             descriptor_limit: DEFAULT_DESCRIPTOR_LIMIT,
-            spare_bytes: (memory_limit_bytes / 2).min(1024 * MIB),
+            spare_bytes: memory_limit_bytes.min(4096 * MIB),
             disk_reserve_bytes: 0,
             merge_ratio: 7.5,
             max_run_count: 64,

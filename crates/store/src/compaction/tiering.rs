@@ -19,6 +19,10 @@ const IDLE_MERGE_RATIO: f64 = 1.25;
 const IDLE_FILES_PER_RUN: u64 = 4;
 /// Runs that have cost cold scans as many bytes as their merge writes are merged at this ratio.
 const PAID_MERGE_RATIO: f64 = 1.5;
+/// The flushes of a busy table exceed this fraction of a file. With a ratio that is higher by the
+/// factor, they become long runs in one merge instead of two.
+const MEDIUM_RUN_FILE_DIVISOR: u64 = 4;
+const MEDIUM_RUN_RATIO_FACTOR: f64 = 2.0;
 /// Longer runs are older, so fewer reads reach them, and their ratio is higher by the factor.
 const MAX_SHORT_RUN_FILE_COUNT: u64 = 16;
 const LONG_RUN_RATIO_FACTOR: f64 = 4.0;
@@ -144,6 +148,9 @@ fn get_required_ratio(merge: &Candidate, table: TableState, options: &StoreOptio
         }
         _ if is_long_run(merge.largest_bytes, options) => {
             LONG_RUN_RATIO_FACTOR * options.merge_ratio
+        }
+        _ if merge.largest_bytes > options.file_bytes / MEDIUM_RUN_FILE_DIVISOR => {
+            MEDIUM_RUN_RATIO_FACTOR * options.merge_ratio
         }
         _ => options.merge_ratio,
     }
@@ -314,11 +321,13 @@ mod tests {
     }
 
     #[test]
-    fn long_runs_need_a_higher_ratio_than_short_ones() {
+    fn longer_runs_need_a_higher_ratio() {
         let (table, options) = (TableState::default(), StoreOptions::default());
         let choose = |lengths: &[u64]| choose_merge(lengths, table, &options);
-        assert_eq!(choose(&[40_000_000; 7]), None);
-        assert_eq!(choose(&[40_000_000; 8]), Some(0..8));
+        assert_eq!(choose(&[20_000_000; 7]), None);
+        assert_eq!(choose(&[20_000_000; 8]), Some(0..8));
+        assert_eq!(choose(&[100_000_000; 14]), None);
+        assert_eq!(choose(&[100_000_000; 15]), Some(0..15));
         assert_eq!(choose(&[3_000_000_000; 29]), None);
         assert_eq!(choose(&[3_000_000_000; 30]), Some(0..30));
     }
