@@ -6,6 +6,8 @@ usage: GENERATOR=benchmarks/measure-costs.py benchmarks/ledger-load.sh [BENCH_OP
   VERDICT       if set, only the verdict is printed, after this label
   STAGES        if set, the stages of typical commits follow the verdict. So do those of the slowest
                 1% and of the slowest sample, each from the window in which that was worst
+  BYTES         if set, the bytes that each node writes per commit follow, by purpose. With
+                "windows", so do each window's p50/p99/max and the MB/s of all nodes by purpose
 
 A node's operations are the reads that it serves or, if it serves none, the commits.
 The verdict has the times in ms, and these figures:
@@ -35,6 +37,13 @@ from node_counters import (
 
 Record = dict[str, Any]
 READ_THREAD_COUNTERS = ("cpu:io", "cpu:disk-read")
+COUNTER_BY_PURPOSE = {
+    "log": "log",
+    "witness": "written:witness",
+    "zeros": "written:maintain",
+    "flush": "written:flush",
+    "merge": "written:compact",
+}
 
 
 def describe_threads(spent: Counters, operation_count: float) -> str:
@@ -149,6 +158,24 @@ def print_stages(windows: list[Record]) -> None:
         print(f" {name} {sum(times.values()):.{digit_count}f}:", *words, "|", *shares)
 
 
+def print_bytes(commit_count: float, nodes: list[Counters]) -> None:
+    terms = (
+        f"{purpose} " + "/".join(f"{spent[name] / commit_count:.0f}" for spent in nodes)
+        for purpose, name in COUNTER_BY_PURPOSE.items()
+    )
+    print(" bytes:", *terms)
+
+
+def print_window_rates(windows: list[Record], samples: list[list[Counters]]) -> None:
+    for window, before, after in zip(windows, samples, samples[1:], strict=False):
+        machine, *nodes = map(subtract_counters, after, before)
+        totals = (sum(spent[name] for spent in nodes) for name in COUNTER_BY_PURPOSE.values())
+        print(
+            " {p50:.0f}/{p99:.1f}/{max:.0f}".format(**window["commits"]["latency_ms"]),
+            *(f"{total / machine['seconds'] / 1e6:.0f}" for total in totals),
+        )
+
+
 def subtract_counters(after: Counters, before: Counters) -> Counters:
     return Counter({name: after[name] - before[name] for name in after})
 
@@ -190,6 +217,10 @@ def main() -> int:
             print(*filter(None, [label]), *verdict)
             if os.environ.get("STAGES"):
                 print_stages(windows)
+            if os.environ.get("BYTES"):
+                print_bytes(record["commits"]["rate"] * machine["seconds"], spent)
+            if os.environ.get("BYTES") == "windows":
+                print_window_rates(windows, samples)
         elif record["type"] == "message":
             print(line, end="", file=sys.stderr, flush=True)
         elif label is None:

@@ -41,7 +41,7 @@ def read_node_counters(pid: str, address: str) -> Counters:
 
 
 def read_thread_counters(pid: str) -> Counters:
-    """Returns the CPU microseconds and the context switches of the threads, summed by name."""
+    """Returns the CPU microseconds, context switches and written bytes of the threads, by name."""
     counters: Counters = Counter()
     for task in Path(f"/proc/{pid}/task").iterdir():
         with suppress(FileNotFoundError, ProcessLookupError):
@@ -49,6 +49,7 @@ def read_thread_counters(pid: str) -> Counters:
             cpu_nanos, _, switch_count = map(int, (task / "schedstat").read_text().split())
             counters[f"cpu:{name}"] += cpu_nanos / 1000
             counters[f"switches:{name}"] += switch_count
+            counters[f"written:{name}"] += int((task / "io").read_text().split()[3])
     return counters
 
 
