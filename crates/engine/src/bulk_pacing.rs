@@ -102,18 +102,9 @@ impl Database {
             SpareSpace::ZeroFilled => pacing.log_writes.lock().bytes_per_second,
             SpareSpace::Allocated => 0.0,
         };
-        static BURST: Mutex<(Option<(Duration, u64)>, f64, f64)> = Mutex::new((None, 0.0, 0.0));
-        let mut burst = BURST.lock();
-        let total = self.log.get_written_bytes();
-        if let Some((time, bytes)) = burst.0.replace((now, total)) {
-            let (seconds, bytes) = ((now - time).as_secs_f64(), (total - bytes) as f64);
-            burst.1 = burst.1 * (-seconds / 0.2).exp() + bytes / 0.2;
-        }
-        let excess = if std::env::var("X_YIELD").is_ok() { (burst.1 - 0.7 * insert_rate - 8e6).max(0.0) } else { 0.0 };
-        let factor: f64 = std::env::var("X_RATE").map_or(BULK_BYTES_PER_INSERTED_BYTE, |text| text.parse().unwrap());
         let demand = Demand {
             regular_bytes_per_second: is_limited.then(|| {
-                (factor * insert_rate - excess).max(0.0)
+                BULK_BYTES_PER_INSERTED_BYTE * insert_rate
                     + zero_filling_rate
                     + pacing.paid_merges.lock().bytes_per_second
                     + self.get_scrub_bytes_per_second()
