@@ -43,7 +43,7 @@ fn witnessed_group_is_published_without_the_replayed_one_after_it() {
 }
 
 #[test]
-fn follower_takes_checkpoints_less_often_than_primary() {
+fn primary_and_follower_take_a_checkpoint_after_each_interval() {
     let primary = Primary::create_with_options(DatabaseOptions {
         checkpoint_interval_bytes: 100_000,
         ..DatabaseOptions::default()
@@ -61,10 +61,9 @@ fn follower_takes_checkpoints_less_often_than_primary() {
         checkpoint_lsns[0].push(primary.database.get_checkpoint_lsn());
         checkpoint_lsns[1].push(follower.get_checkpoint_lsn());
     }
-    let [primary_count, follower_count] =
+    let counts =
         checkpoint_lsns.map(|lsns| lsns.windows(2).filter(|pair| pair[0] != pair[1]).count());
-    assert_eq!(primary_count, 9);
-    assert!((3..=5).contains(&follower_count), "{follower_count}");
+    assert_eq!(counts, [9, 9]);
 }
 
 #[test]
