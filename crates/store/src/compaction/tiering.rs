@@ -19,12 +19,12 @@ const IDLE_MERGE_RATIO: f64 = 1.25;
 const IDLE_FILES_PER_RUN: u64 = 4;
 /// Runs that have cost cold scans as many bytes as their merge writes are merged at this ratio.
 const PAID_MERGE_RATIO: f64 = 1.5;
-/// The flushes of a busy table exceed this fraction of a file. With a ratio that is higher by the
-/// factor, they become long runs in one merge instead of two.
-const MEDIUM_RUN_FILE_DIVISOR: u64 = 4;
+/// The flushes of a busy table exceed this length. With a ratio that is higher by the factor,
+/// they become long runs in one merge instead of two.
+const MIN_MEDIUM_RUN_BYTES: u64 = 32 << 20;
 const MEDIUM_RUN_RATIO_FACTOR: f64 = 2.0;
-/// Longer runs are older, so fewer reads reach them, and their ratio is higher by the factor.
-const MAX_SHORT_RUN_FILE_COUNT: u64 = 16;
+/// Longer runs are older, so fewer reads reach them, and their ratio is higher by this factor.
+const MAX_MEDIUM_RUN_FILE_COUNT: u64 = 16;
 const LONG_RUN_RATIO_FACTOR: f64 = 4.0;
 /// The size limit of a merge in a table that expires, as a divisor of the table's size. A run is
 /// removed only once its newest row has expired.
@@ -149,7 +149,7 @@ fn get_required_ratio(merge: &Candidate, table: TableState, options: &StoreOptio
         _ if is_long_run(merge.largest_bytes, options) => {
             LONG_RUN_RATIO_FACTOR * options.merge_ratio
         }
-        _ if merge.largest_bytes > options.file_bytes / MEDIUM_RUN_FILE_DIVISOR => {
+        _ if merge.largest_bytes > MIN_MEDIUM_RUN_BYTES => {
             MEDIUM_RUN_RATIO_FACTOR * options.merge_ratio
         }
         _ => options.merge_ratio,
@@ -157,7 +157,7 @@ fn get_required_ratio(merge: &Candidate, table: TableState, options: &StoreOptio
 }
 
 fn is_long_run(length: u64, options: &StoreOptions) -> bool {
-    length > MAX_SHORT_RUN_FILE_COUNT * options.file_bytes
+    length > MAX_MEDIUM_RUN_FILE_COUNT * options.file_bytes
 }
 
 /// Returns how much a run counts in the merge backlog. A merge of long runs is wide and takes long,
