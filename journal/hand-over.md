@@ -27,6 +27,11 @@ A follower that has stopped reading, because its own pipeline is full, gets no h
 
 The first survey started at the next poll, up to 50 ms late. With an exact deadline, the election starts 310 to 330 ms after a freeze in most trials, instead of 340 to 360.
 
+**Under a CPU quota** of 0.1 cores, imports caused an election about once a minute (in 3 of 5 runs of 60 s). Heartbeats then arrived with pauses of about 200 ms, and of up to 700 ms,
+because the kernel gives the quota to one run queue after the other. No voter can tell one such pause from a freeze, but it can tell that there have been others.
+The timeout now grows to three times the longest recent pause on the stream, up to two election timeouts, and returns to 300 ms after 10 s without a pause above 100 ms. It never falls below that, unlike the adaptive detector above.
+Six further runs had no election. The cost is a slower failover for 10 s after a pause. A first pause of over 300 ms still causes an election.
+
 ## A killed primary
 
 An idle primary was replaced in 54 to 101 ms, and a loaded one in about 400. Its followers' connections closed 100 to 140 ms after the signal, and later

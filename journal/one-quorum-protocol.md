@@ -64,7 +64,7 @@ The directed tests, ported by another engineer (a model), found about 20 defects
 - **An independent tester (a model) found two gaps in enrollment.** A connected voter with a hung or full disk kept its vote beside idle spares, so the primary's loss stopped commits; it is now replaced like an absent one.
   And five voters stayed as three, one and one in three zones, because only a zone without a voter attracted one.
 - **A CPU quota counted as a slow disk.** The sync monitor now leaves out the time in which the supervisor woke late, and three runs of 60 s at 0.1 cores had no such resignation. Each still had one or two elections and one aborted import.
-  In the run that was traced, the followers had elected a successor to a primary that seemed absent, which they cannot tell from a frozen one.
+  In the run that was traced, the followers had elected a successor to a primary that seemed absent, which they cannot tell from a frozen one. [They now learn its pauses](hand-over.md#a-silent-primary).
 
 ## Cost
 

@@ -9,6 +9,7 @@ mod member;
 mod report;
 mod role;
 mod shared;
+mod silence;
 mod streams;
 
 use std::collections::VecDeque;

@@ -13,6 +13,7 @@ use std::time::Duration;
 use waybill_engine::{Database, LoggedMembership};
 use waybill_wal::Lsn;
 
+use super::silence::SilenceTimer;
 use crate::failover::{QuorumTracker, needs_last_primary};
 use crate::lag::LagTracker;
 use crate::node_file::NodeRecord;
@@ -76,6 +77,7 @@ struct Upstream {
     ancestors: Vec<Peer>,
     /// When the node last heard from a primary that can commit.
     primary_contact_at: Option<Duration>,
+    silence_timer: SilenceTimer,
     /// Since when each survey has shown that most voters have no primary that can commit.
     primary_down_since: Option<Duration>,
 }
@@ -351,6 +353,7 @@ impl Shared {
 
     pub fn close_upstream(&mut self) {
         self.upstream.address = None;
+        self.upstream.silence_timer = SilenceTimer::default();
         if let Some(database) = &self.database {
             database.set_awaited_by_primary(false);
         }
@@ -379,7 +382,13 @@ impl Shared {
         self.upstream.ancestors = ancestors;
     }
 
-    pub fn record_heartbeat(&mut self, now: Duration, heartbeat: &Heartbeat) {
+    pub fn record_heartbeat(
+        &mut self,
+        now: Duration,
+        heartbeat: &Heartbeat,
+        timings: &ReplicationTimings,
+    ) {
+        self.upstream.silence_timer.record_heartbeat(now, timings);
         if heartbeat.has_quorum {
             self.upstream.primary_contact_at = Some(now);
             self.has_joined_primary = true;
@@ -547,8 +556,9 @@ impl Shared {
             Duty::Follower => {
                 self.vote.is_some_and(|(_, time)| now < time + timeout / 5)
                     || now < self.abstains_until
-                    || (self.upstream.primary_contact_at)
-                        .is_some_and(|time| now < time + timings.get_silence_timeout())
+                    || (self.upstream.primary_contact_at).is_some_and(|time| {
+                        now < time + self.upstream.silence_timer.get_timeout(timings)
+                    })
             }
         }
     }

@@ -486,7 +486,7 @@ impl Receiver {
             }
             (None, None) => {}
         }
-        shared.record_heartbeat(now, &heartbeat);
+        shared.record_heartbeat(now, &heartbeat, &self.node.options.timings);
         Ok(())
     }
 }

@@ -173,3 +173,24 @@ fn primary_that_is_short_of_processor_time_hands_over() {
     assert!(cluster.get_database(primary).get_applied_lsn() > initial_lsn);
     assert_ne!(primary, PRIMARY, "the starved primary keeps its role");
 }
+
+/// Stops the primary for `duration_ms`, and lets it run for 100 ms.
+fn pause_primary(cluster: &mut Cluster, duration_ms: u64) {
+    cluster.machines[PRIMARY].is_frozen = true;
+    cluster.run_for(Duration::from_millis(duration_ms));
+    cluster.machines[PRIMARY].is_frozen = false;
+    cluster.run_for(Duration::from_millis(100));
+}
+
+#[test]
+fn primary_that_often_pauses_keeps_its_role_through_a_longer_pause() {
+    let mut cluster = create_cluster(2, 1);
+    for duration_ms in [200, 100, 200, 500, 200] {
+        pause_primary(&mut cluster, duration_ms);
+    }
+    assert!((0..3).all(|index| cluster.get_status(index).term == 1));
+
+    cluster.run_for(Duration::from_secs(11));
+    pause_primary(&mut cluster, 500);
+    assert_ne!(cluster.wait_for_primary(), PRIMARY);
+}
