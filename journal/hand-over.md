@@ -112,6 +112,9 @@ resigns only during a slow sync, or a stall that all disks shared would end with
 
 Syncs of 1 s each reached that trigger only after 3 s, because it needs three of them. The current sync and the earlier slow ones now count together toward the 1.5 s.
 
+On five machines, the imports of a preload (200 to 430 MB/s of flushes and merges on each node) reached that trigger, the probe passed, and the resignation aborted the import. Lag had been 3 to 42 ms.
+So while an import is open, and for 6 s after it, syncs must have been slow for 6 s. Without imports a wrong resignation costs about 70 ms, and the trigger stays short. The preload was not repeated on such machines.
+
 Followers whose disks cannot pass the probe even when healthy never get the role this way. Syncs below 50 ms never count as slow.
 
 ## A link that is slower than the log

@@ -75,6 +75,9 @@ impl Handover {
         let durable_lsn = self.database.get_log().get_durable_position().lsn;
         let appended_lsn = self.database.get_appended_position().lsn;
         (self.sync_monitor).record_positions(now, appended_lsn, durable_lsn);
+        if self.database.get_open_import_count() > 0 {
+            self.sync_monitor.record_open_import(now);
+        }
         let is_damaged = self.database.has_required_log_damage();
         self.damaged_since = is_damaged.then(|| self.damaged_since.unwrap_or(now));
     }

@@ -11,6 +11,10 @@ const MIN_SLOW_SYNC_COUNT: usize = 3;
 /// A sync hangs after this many election timeouts.
 const HANG_TIMEOUT_FACTOR: u32 = 4;
 
+/// An import slows the syncs of a healthy disk for seconds, and a resignation aborts it. So during one,
+/// and for this many election timeouts after it, the disk must have been slow for as long.
+const IMPORT_TIMEOUT_FACTOR: u32 = 8;
+
 /// A sync is slow if it takes a heartbeat interval during which the process has run.
 pub(super) struct SyncMonitor {
     timings: ReplicationTimings,
@@ -26,6 +30,10 @@ pub(super) struct SyncMonitor {
     excess_time: Duration,
     /// The slow syncs since `excess_time` was zero.
     slow_sync_count: usize,
+    /// When the first of them ended.
+    slow_since: Option<Duration>,
+    /// When an import was last open.
+    import_seen_at: Option<Duration>,
 }
 
 impl SyncMonitor {
@@ -39,12 +47,18 @@ impl SyncMonitor {
             sync_started_at: None,
             excess_time: Duration::ZERO,
             slow_sync_count: 0,
+            slow_since: None,
+            import_seen_at: None,
         }
     }
 
     /// Announces that the positions are recorded again at `time` at the latest.
     pub fn expect_observation(&mut self, time: Duration) {
         self.expected_at = time;
+    }
+
+    pub fn record_open_import(&mut self, now: Duration) {
+        self.import_seen_at = Some(now);
     }
 
     pub fn record_positions(&mut self, now: Duration, appended_lsn: Lsn, durable_lsn: Lsn) {
@@ -70,6 +84,10 @@ impl SyncMonitor {
     /// with it, or several of them one election timeout before it.
     pub fn is_slow(&self) -> bool {
         let (sync_time, timeout) = (self.get_sync_time(), self.timings.election_timeout);
+        let is_recent = |time: Duration| self.observed_at < time + IMPORT_TIMEOUT_FACTOR * timeout;
+        if self.import_seen_at.is_some_and(is_recent) && self.slow_since.is_none_or(is_recent) {
+            return false;
+        }
         sync_time >= self.timings.heartbeat_interval
             && (self.excess_time + sync_time >= 2 * timeout
                 || (self.slow_sync_count >= MIN_SLOW_SYNC_COUNT && self.excess_time >= timeout))
@@ -103,12 +121,13 @@ impl SyncMonitor {
         // The limit lets a disk that has recovered stop counting as slow soon.
         self.excess_time = (self.excess_time + sync_time).min(2 * self.timings.election_timeout);
         self.slow_sync_count += 1;
+        self.slow_since.get_or_insert(self.observed_at);
     }
 
     fn reduce_excess_time(&mut self, duration: Duration) {
         self.excess_time = self.excess_time.saturating_sub(duration);
         if self.excess_time.is_zero() {
-            self.slow_sync_count = 0;
+            (self.slow_sync_count, self.slow_since) = (0, None);
         }
     }
 }

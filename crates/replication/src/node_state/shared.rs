@@ -434,7 +434,8 @@ impl Shared {
 
     /// Makes a follower catch up again, because its state belongs to a replaced history.
     pub fn stop_reads(&mut self) {
-        self.phase = Phase::LOADING;
+        // A promotion has accepted the loss for which the node may have halted.
+        (self.phase, self.halt) = (Phase::LOADING, None);
         (self.lag, self.unconfirmed_lag) = Default::default();
     }
 }

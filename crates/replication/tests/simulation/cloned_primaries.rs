@@ -177,8 +177,11 @@ fn forced_promotion_saves_the_commits_of_the_original_if_its_clone_has_others() 
     cluster.run_for(SETTLING_TIME);
     cluster.set_reachable(PRIMARY, true);
     cluster.wait_for_state(clone, State::Halted);
+    cluster.wait_for_state(PRIMARY, State::Halted);
 
-    cluster.run_admin_command(clone, FORCE_PROMOTE).unwrap();
+    drop(cluster.get_node(clone).submit_command(FORCE_PROMOTE));
+    cluster.wait_until(|cluster| cluster.get_status(PRIMARY).diverged_directory.is_some());
+    assert_eq!(cluster.get_status(PRIMARY).state, State::CatchingUp);
     assert_eq!(wait_for_last_commit(&mut cluster), kept_lsn);
     let directory = cluster.get_status(PRIMARY).diverged_directory.unwrap();
     let name = directory.file_name().unwrap().to_str().unwrap();

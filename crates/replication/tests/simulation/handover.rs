@@ -8,7 +8,7 @@ use waybill_engine::{DiskLevel, Stage};
 use waybill_faultfs::{Fault, Operation};
 use waybill_replication::{AdminCommand, Role};
 
-use crate::cluster::{Cluster, PRIMARY};
+use crate::cluster::{Cluster, PRIMARY, TICK};
 use crate::failover::create_cluster;
 use crate::support::{format_put, submit_command};
 
@@ -193,4 +193,27 @@ fn primary_that_often_pauses_keeps_its_role_through_a_longer_pause() {
     cluster.run_for(Duration::from_secs(11));
     pause_primary(&mut cluster, 500);
     assert_ne!(cluster.wait_for_primary(), PRIMARY);
+}
+
+#[test]
+fn primary_with_an_open_import_resigns_only_after_seconds_of_slow_syncs() {
+    for (has_import, expected_s) in [(false, 0..2), (true, 6..8)] {
+        let mut cluster = create_cluster(2, 1);
+        cluster.run_for(Duration::from_secs(8));
+        if has_import {
+            cluster.log_command("IMPORT.BEGIN");
+        }
+        let (database, mut elapsed) = (cluster.get_database(PRIMARY), Duration::ZERO);
+        while cluster.is_writable(PRIMARY) && elapsed < Duration::from_secs(10) {
+            drop(submit_command(&database, "COMMIT - DELETE parcels a"));
+            database.run_stage(Stage::Sequence).unwrap();
+            // Each sync takes 100 ms.
+            for (is_stalled, duration) in [(true, 19 * TICK), (false, TICK)] {
+                cluster.machines[PRIMARY].is_log_stalled = is_stalled;
+                cluster.run_for(duration);
+                elapsed += duration;
+            }
+        }
+        assert!(expected_s.contains(&elapsed.as_secs()), "{elapsed:?}");
+    }
 }
