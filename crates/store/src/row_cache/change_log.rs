@@ -12,7 +12,7 @@ use super::entry::{CacheEntry, EntryKey, EntryKind};
 use super::key_filter::KeyFilter;
 use crate::SequenceNumber;
 
-/// An entry that is not used during this many changes becomes invalid.
+/// An entry that is not used during this many changes becomes invalid. All expiries count as one.
 const MAX_CHANGE_COUNT: usize = 64;
 /// Set in [`ChangeLog::state`] once a reader has tried to add an entry.
 const IS_TRACKED: u64 = 1 << 63;
@@ -33,6 +33,12 @@ impl BulkChange {
             }
             Self::Expiry { expiry_lsn } => entry.iter_rows().any(|row| row.version < *expiry_lsn),
         }
+    }
+
+    /// Returns whether this change affects every entry that `older` does.
+    fn includes_change(&self, older: &Self) -> bool {
+        matches!((self, older), (Self::Expiry { expiry_lsn }, Self::Expiry { expiry_lsn: older_lsn })
+            if expiry_lsn >= older_lsn)
     }
 
     fn get_memory_bytes(&self) -> u64 {
@@ -74,8 +80,15 @@ pub struct ChangeLog {
     state: AtomicU64,
     /// Includes the discarded changes. Grows after `state`, and while `changes` is locked.
     change_count: AtomicU64,
-    /// Oldest first.
-    changes: RwLock<VecDeque<Arc<RetainedChange>>>,
+    changes: RwLock<Changes>,
+}
+
+#[derive(Default)]
+struct Changes {
+    /// Each with its number, which counts from 1. Oldest first.
+    retained: VecDeque<(u64, Arc<RetainedChange>)>,
+    /// The number of the last change that was discarded although no retained one includes it.
+    discarded_number: u64,
 }
 
 impl ChangeLog {
@@ -116,12 +129,15 @@ impl ChangeLog {
             return;
         }
         self.state.fetch_max(sequence.0 | IS_TRACKED, AcqRel);
-        let mut changes = self.changes.write();
-        changes.push_back(change.clone());
-        self.change_count.fetch_add(1, Release);
-        while (changes.len() > MAX_CHANGE_COUNT || change.total_bytes.load(Relaxed) > budget_bytes)
-            && changes.pop_front().is_some()
-        {}
+        let changes = &mut *self.changes.write();
+        let retained = &mut changes.retained;
+        retained.retain(|(_, older)| !change.change.includes_change(&older.change));
+        retained.push_back((self.change_count.fetch_add(1, Release) + 1, change.clone()));
+        while (retained.len() > MAX_CHANGE_COUNT || change.total_bytes.load(Relaxed) > budget_bytes)
+            && let Some((number, _)) = retained.pop_front()
+        {
+            changes.discarded_number = number;
+        }
     }
 
     /// Returns whether no change has affected `entry`, which has `key`.
@@ -134,10 +150,11 @@ impl ChangeLog {
     fn check_new_changes(&self, key: &EntryKey<'_>, entry: &CacheEntry) -> bool {
         let changes = self.changes.read();
         let change_count = self.change_count.load(Relaxed);
-        let unchecked_count = (change_count - entry.get_checked_change_count()) as usize;
-        let mut unchecked = changes.iter().rev().take(unchecked_count);
-        let is_valid = unchecked_count <= changes.len()
-            && !unchecked.any(|retained| retained.change.may_affect(key, entry));
+        let checked_count = entry.get_checked_change_count();
+        let mut unchecked =
+            (changes.retained.iter().rev()).take_while(|(number, _)| *number > checked_count);
+        let is_valid = checked_count >= changes.discarded_number
+            && !unchecked.any(|(_, retained)| retained.change.may_affect(key, entry));
         if is_valid {
             (entry.get_header().checked_change_count).store(change_count, Relaxed);
         }
