@@ -326,6 +326,14 @@ def test_snapshot_avoids_a_damaged_follower(nodes):
     assert b"SNAPSHOT.OPEN" in nodes[0].commands
 
 
+def test_snapshot_avoids_a_warming_follower(nodes):
+    for follower in nodes[1:]:
+        follower.fields = {"warming": "1"}
+    with Client(list_addresses(nodes)) as client:
+        client.open_snapshot().close()
+    assert b"SNAPSHOT.OPEN" in nodes[0].commands
+
+
 def test_reads_prefer_a_damaged_follower_to_an_isolated_one():
     topology = Topology(["damaged:1", "isolated:1"], None)
     damaged, isolated = topology.nodes

@@ -105,6 +105,9 @@ pub enum Command<'a> {
         snapshot_id: u64,
         request: &'a [u8],
     },
+    ListCachedQueries {
+        cursor: u64,
+    },
     Checkpoint,
     Info,
     Hello(Hello<'a>),
@@ -247,6 +250,9 @@ impl<'a> Command<'a> {
                 snapshot_id: arguments.take_number("snapshot_id")?,
                 request: arguments.take_bytes("request")?,
             },
+            CommandKind::ListCachedQueries => Self::ListCachedQueries {
+                cursor: arguments.take_number("cursor")?,
+            },
             CommandKind::Checkpoint => Self::Checkpoint,
             // Stock clients pass section names and subcommands, which all get the same reply.
             CommandKind::Info => return Ok(Self::Info),
@@ -371,6 +377,7 @@ impl<'a> Arguments<'a> {
             b"DB.DIGESTRANGE" => CommandKind::DigestRange,
             b"DB.PIN" => CommandKind::PinView,
             b"REPAIR.READ" => CommandKind::ReadForRepair,
+            b"CACHE.QUERIES" => CommandKind::ListCachedQueries,
             b"DB.CHECKPOINT" => CommandKind::Checkpoint,
             b"INFO" => CommandKind::Info,
             b"CONFIG" if self.take_if_keyword("GET") => CommandKind::ListSettings,

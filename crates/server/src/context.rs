@@ -14,6 +14,7 @@ use waybill_replication::{Node, Unavailable};
 
 use crate::ServeOptions;
 use crate::budget::MemoryBudget;
+use crate::cache_warming::WarmUpState;
 use crate::clients::Clients;
 use crate::cold_reads::ColdReader;
 use crate::commit_stages::StageStatistics;
@@ -51,6 +52,7 @@ pub struct ServerContext {
     pub clients: Arc<Clients>,
     pub cold_reader: ColdReader,
     pub read_admission: Arc<ReadAdmission>,
+    pub warm_up: WarmUpState,
     pub import_pacer: ImportPacer,
     pub snapshots: Snapshots,
     /// Slow reads of an earlier LSN must end. It is 0 unless memtables take too much memory.
@@ -90,6 +92,7 @@ impl ServerContext {
         Self {
             cold_reader: ColdReader::start(options.get_io_thread_count()),
             read_admission: ReadAdmission::new(),
+            warm_up: WarmUpState::default(),
             commit_stages: StageStatistics::default(),
             slow_log: SlowLog::new(options.http.slow_log_threshold),
             sentinel: Sentinel::default(),

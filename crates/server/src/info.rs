@@ -6,6 +6,7 @@ use waybill_engine::Database;
 use waybill_replication::NodeStatus;
 
 use crate::context::ServerContext;
+use crate::counters::Totals;
 use crate::health::Health;
 
 /// Returns the `name:value` lines of `INFO`.
@@ -37,7 +38,12 @@ pub fn list_info_fields(
     for (index, (_, reason)) in health.problems.iter().enumerate() {
         fields.push((format!("problem{index}"), reason.clone()));
     }
+    let database = context.node.get_database();
+    let is_warming =
+        (database.as_ref()).is_some_and(|database| context.warm_up.is_warming(database, status));
     let server_fields = [
+        ("warming", is_warming.into()),
+        ("read_count", Totals::collect().read_count),
         ("process_id", u64::from(std::process::id())),
         ("run_id", context.run_id),
         ("uptime_s", context.start_time.elapsed().as_secs()),
@@ -79,7 +85,6 @@ pub fn list_info_fields(
                 unix_time.unwrap_or_default().as_secs(),
             )
         });
-    let database = context.node.get_database();
     let database_fields = list_database_fields(database.as_deref());
     fields.extend(
         database_fields

@@ -6,6 +6,7 @@
 
 mod bootstrap;
 mod budget;
+mod cache_warming;
 mod certificate;
 mod clients;
 mod cold_reads;
@@ -231,6 +232,8 @@ pub fn run_server(mut options: ServeOptions, hooks: ServerHooks) -> Result<(), S
             never = reloader.serve_reloads(&context, &connector, hooks.reload_options) => match never {},
             never = table_repair::repair_tables(&context, &connector) => match never {},
             never = context.sentinel.run_tasks(&context, &connector) => match never {},
+            never = cache_warming::warm_up_databases(&context, &connector) => match never {},
+            never = cache_warming::mirror_primary_cache(&context, &connector) => match never {},
             never = govern_memory(&node, memory_plan, hooks.release_free_heap) => match never {},
             error = node.wait_for_failure() => Err(error.into()),
             _ = interrupt.recv() => Ok(()),

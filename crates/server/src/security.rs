@@ -112,6 +112,7 @@ impl Role {
             | CommandKind::DigestRange
             | CommandKind::PinView
             | CommandKind::ReadForRepair
+            | CommandKind::ListCachedQueries
             | CommandKind::Checkpoint
             | CommandKind::ListSettings
             | CommandKind::ReloadSettings

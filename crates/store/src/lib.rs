@@ -42,7 +42,7 @@ pub use read::scan::ScanOptions;
 pub use read::table_scanner::TableScanner;
 pub use read::view::{LOOKUP_BATCH_LENGTH, View};
 pub use repair::{Boundary, Repair, Salvage};
-pub use row_cache::{CachedRows, RowCacheStatistics};
+pub use row_cache::{CachedQuery, CachedRows, RowCacheStatistics};
 pub use store::{CacheUsage, Store, StoreStatistics, TableStatistics};
 pub use waybill_entry::{Concatenation, EntryValue, FoldedEntry, MergeOperator, MergeOutcome};
 pub use waybill_memtable::{

@@ -45,6 +45,7 @@ class Status:
     is_serving: bool = False
     is_synchronous: bool = False
     is_damaged: bool = False
+    is_warming: bool = False
     applied_lsn: int = 0
     lag_ms: int = 0
     primary_address: str = ""
@@ -64,6 +65,7 @@ class Status:
             is_serving=fields.get("state") == "serving",
             is_synchronous=int(fields.get("sync_followers", 0)) > 0,
             is_damaged=fields.get("problem0", "").startswith("stored data is damaged"),
+            is_warming=fields.get("warming") == "1",
             applied_lsn=int(fields.get("applied_lsn", 0)),
             lag_ms=int(fields.get("lag_ms", 0)),
             primary_address=fields.get("primary_address", ""),
@@ -80,7 +82,7 @@ class ReadRank(IntEnum):
     DAMAGED = auto()
     """A current follower that reports damage. A snapshot could not leave it when it meets that."""
     DEGRADED = auto()
-    """It answers probes, but is isolated, slow, or has recently failed a read."""
+    """It answers probes, but is isolated, slow or warming, or has recently failed a read."""
     UNRESPONSIVE = auto()
     """Its probe is late. Unlike an unavailable node, it may still answer."""
     UNAVAILABLE = auto()
@@ -359,7 +361,8 @@ class Topology:
         if node.is_probe_pending and node.probe_start_time + node.lateness_threshold <= now:
             return ReadRank.UNRESPONSIVE
         is_slow = node is self._slow_node and now < self._slow_node_end
-        if is_slow or now < node.suspension_end or self._is_isolated(node, node.status):
+        is_suspended = now < node.suspension_end or node.status.is_warming
+        if is_slow or is_suspended or self._is_isolated(node, node.status):
             return ReadRank.DEGRADED
         if node.status.is_primary:
             return ReadRank.PRIMARY

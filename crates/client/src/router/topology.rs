@@ -45,6 +45,7 @@ pub struct Status {
     is_serving: bool,
     is_synchronous: bool,
     is_damaged: bool,
+    is_warming: bool,
     applied_lsn: Lsn,
     lag: Duration,
     primary_address: String,
@@ -65,6 +66,7 @@ impl From<Info> for Status {
             is_serving: info.is_serving(),
             is_synchronous: get_number("sync_followers") > 0,
             is_damaged: get_text("problem0").starts_with("stored data is damaged"),
+            is_warming: get_number("warming") > 0,
             applied_lsn: get_number("applied_lsn"),
             lag: Duration::from_millis(get_number("lag_ms")),
             primary_address: get_text("primary_address"),
@@ -88,7 +90,7 @@ enum ReadRank {
     Primary,
     /// A current follower that reports damage. A snapshot could not leave it when it meets that.
     Damaged,
-    /// It answers probes, but is isolated, slow, or has recently failed a read.
+    /// It answers probes, but is isolated, slow, warming its cache, or has recently failed a read.
     Degraded,
     /// Its probe is late. Unlike an unavailable node, it may still answer.
     Unresponsive,
@@ -622,6 +624,7 @@ impl Topology {
         } else if node.is_probe_pending && node.probe_start_time.is_some_and(is_late) {
             ReadRank::Unresponsive
         } else if self.is_isolated(node)
+            || node.status.is_warming
             || node.suspension_end.is_some_and(|end| now < end)
             || (self.slow_node).is_some_and(|(slow, end)| slow == index && now < end)
         {
@@ -721,6 +724,18 @@ mod tests {
         topology.record_status(1, status.clone(), now);
         assert_eq!(list_readers(&topology, now), [1, 2]);
         assert!(topology.is_far_behind(1, 8) && !topology.is_far_behind(1, 7));
+        topology.record_status(1, status, now);
+        assert_eq!(list_readers(&topology, now), [2]);
+    }
+
+    #[test]
+    fn warming_follower_gets_no_reads() {
+        let now = Instant::now();
+        let mut topology = survey_nodes(&["a"; 3], now).unwrap();
+        let status = Status {
+            is_warming: true,
+            ..create_status("a", 1, false)
+        };
         topology.record_status(1, status, now);
         assert_eq!(list_readers(&topology, now), [2]);
     }

@@ -75,6 +75,9 @@ impl<'a> Observation<'a> {
         if self.status.state != State::Serving {
             return Err(self.info["state"].clone());
         }
+        if self.info["warming"] == "1" {
+            return Err("warming the row cache".to_owned());
+        }
         // The lag of a primary is the age of its voters' confirmation, which only a synchronous one needs.
         let membership = self.status.membership.as_ref();
         let is_asynchronous = membership.is_none_or(|membership| !membership.is_synchronous());

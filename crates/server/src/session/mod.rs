@@ -259,6 +259,7 @@ impl<'a> Session<'a> {
                 snapshot_id,
                 request,
             } => self.read_for_repair(snapshot_id, request).await?,
+            Command::ListCachedQueries { cursor } => self.list_cached_queries(cursor).await?,
             Command::Checkpoint => self.take_checkpoint().await?,
             Command::Info => {
                 self.wait_for_writes().await?;

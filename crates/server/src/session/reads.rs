@@ -310,6 +310,25 @@ impl Session<'_> {
         Ok(())
     }
 
+    pub(super) async fn list_cached_queries(&mut self, cursor: u64) -> Result<(), Failure> {
+        let database = self.get_database().await?;
+        let view = database.get_view();
+        let task = run_cancellable(move |_| view.list_cached_queries(cursor));
+        let (queries, next_cursor) = self.wait_on_database(&database, task).await?;
+        let mut writer = self.get_writer();
+        writer.begin_array(2);
+        writer.write_integer(next_cursor.unwrap_or(0));
+        writer.begin_array(queries.len());
+        for query in queries {
+            writer.begin_array(4);
+            writer.write_integer(query.table.into());
+            writer.write_bytes(&query.key);
+            writer.write_integer(query.limit.into());
+            writer.write_integer(query.is_reverse.into());
+        }
+        Ok(())
+    }
+
     pub(super) async fn compute_digest(&mut self, at_lsn: Option<u64>) -> Result<(), Failure> {
         let database = self.get_database().await?;
         let view = match at_lsn {

@@ -8,3 +8,4 @@ pub(crate) mod scan;
 pub(crate) mod table_scanner;
 pub(crate) mod tombstone_spans;
 pub(crate) mod view;
+mod warming;

@@ -128,6 +128,10 @@ impl CacheEntry {
         self.get_header().row_count.into()
     }
 
+    pub fn get_row_limit(&self) -> u16 {
+        self.get_header().row_limit
+    }
+
     /// Returns the start of the allocation without reading it.
     #[inline]
     pub fn get_address(&self) -> *const u8 {

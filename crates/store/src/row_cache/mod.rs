@@ -11,6 +11,7 @@ mod change_log;
 mod entry;
 mod heap;
 mod key_filter;
+mod listing;
 mod reads;
 mod set;
 mod set_table;
@@ -28,6 +29,7 @@ use self::change_log::ChangeLog;
 pub(crate) use self::entry::CacheEntry;
 use self::entry::{EntryKey, EntryKind};
 pub(crate) use self::key_filter::{KeyFilter, StagedFilters};
+pub use self::listing::CachedQuery;
 pub use self::reads::CachedRows;
 pub(crate) use self::reads::{Fill, Probe};
 use self::set_table::{SetGuard, SetTable};
@@ -153,6 +155,14 @@ pub(crate) struct TableCache {
 }
 
 impl TableCache {
+    pub fn get_shared(&self) -> &RowCache {
+        &self.shared
+    }
+
+    pub fn is_enabled(&self) -> bool {
+        self.is_enabled
+    }
+
     #[inline]
     fn get_change_log(&self, kind: EntryKind) -> &ChangeLog {
         match kind {

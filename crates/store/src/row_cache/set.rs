@@ -1,6 +1,7 @@
 //! The entries whose hashes select one lock, with what admission and eviction know about them.
 
 use std::mem;
+use std::ops::RangeInclusive;
 
 use waybill_prefetch::{CACHE_LINE_BYTES, defer_prefetch_lines, prefetch_lines};
 
@@ -70,6 +71,14 @@ impl Set {
     #[inline]
     pub fn get_entry(&self, way: usize) -> &CacheEntry {
         self.entries[way].as_ref().expect("the way has an entry")
+    }
+
+    pub fn iter_entries_with_credits(
+        &self,
+        credits: &RangeInclusive<u8>,
+    ) -> impl Iterator<Item = &CacheEntry> {
+        let ways = (0..WAY_COUNT).filter(|&way| credits.contains(&self.credits[way]));
+        ways.filter_map(|way| self.entries[way].as_ref())
     }
 
     pub fn iter_entries_mut(&mut self) -> impl Iterator<Item = &mut CacheEntry> {

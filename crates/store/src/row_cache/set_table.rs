@@ -125,6 +125,11 @@ impl SetTable {
         }
     }
 
+    /// Returns `None` if there are only `index` sets or fewer.
+    pub fn lock_set_at(&self, index: usize) -> Option<MutexGuard<'_, Set>> {
+        (index < self.set_count.load(Acquire)).then(|| self.get_set(index).0.lock())
+    }
+
     /// Splits the next set if the sets are too full. The caller must hold no set.
     pub fn grow_if_needed(&self) {
         let is_needed =

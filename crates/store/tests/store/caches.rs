@@ -193,3 +193,54 @@ fn warm_up_loads_the_filters() {
     fixture.store.warm_up();
     assert!(count_blocked_lookups() < 100);
 }
+
+#[test]
+fn listed_queries_come_by_use_and_fill_another_cache() {
+    let (source, target) = (create_cold_store(), create_cold_store());
+    read_events(&source, 0..100, IoMode::Blocking);
+    for _ in 0..8 {
+        read_events(&source, 70..71, IoMode::CacheOnly);
+    }
+    let (mut queries, mut cursor) = (Vec::new(), Some(0));
+    while let Some(page_cursor) = cursor {
+        let page;
+        (page, cursor) = source.store.get_view().list_cached_queries(page_cursor);
+        queries.extend(page);
+    }
+    assert_eq!(queries.len(), 200);
+    assert!(
+        queries[..2]
+            .iter()
+            .all(|query| query.key.starts_with(b"00070"))
+    );
+    let (page, cursor) = source.store.get_view().list_cached_queries(u64::MAX);
+    assert_eq!((page.len(), cursor), (0, None));
+
+    let view = target.store.get_view();
+    assert_eq!(view.estimate_uncached_share(1), 1.0);
+    for query in &queries {
+        assert!(view.load_query(query, IoMode::Blocking).unwrap() > 100);
+    }
+    assert_eq!(read_events(&target, 0..100, IoMode::CacheOnly), 200);
+    target.file_system.set_cache_miss_probability(0.0);
+    assert_eq!(view.estimate_uncached_share(1), 0.0);
+}
+
+#[test]
+fn unused_entries_survive_any_number_of_expiries_that_spare_their_rows() {
+    let mut fixture = create_cold_store();
+    read_events(&fixture, 0..100, IoMode::Blocking);
+    for _ in 0..200 {
+        fixture.expire_rows(TABLE, 2);
+        fixture.publish();
+    }
+    assert_eq!(read_events(&fixture, 0..100, IoMode::Blocking), 200);
+
+    // The prefixes lose a row, and no later expiry may hide that.
+    let last_write_lsn = fixture.model[&TABLE][&b"00000"[..]].0;
+    for expiry_lsn in [last_write_lsn - 1, last_write_lsn] {
+        fixture.expire_rows(TABLE, expiry_lsn);
+        fixture.publish();
+    }
+    assert_eq!(read_events(&fixture, 0..100, IoMode::Blocking), 100);
+}

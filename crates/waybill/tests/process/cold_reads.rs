@@ -12,7 +12,7 @@ const RUN_COUNT: usize = 20;
 const ROWS_PER_RUN: usize = 200;
 
 /// Has no effect on a file system that lives in memory.
-fn evict_table_files(node: &Node) {
+pub fn evict_table_files(node: &Node) {
     for path in node.disk.list_files("store", ".sst") {
         // Compaction may have removed the file.
         if let Ok(file) = File::open(path) {

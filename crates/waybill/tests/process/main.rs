@@ -4,6 +4,7 @@
 mod authentication;
 mod backup;
 mod bootstrap;
+mod cache_warming;
 mod certificates;
 mod chains;
 mod change_feed;

@@ -142,6 +142,7 @@ const REQUESTS: &[(&str, Need)] = &[
     ("DB.PIN 1", Admin),
     ("DB.CHECKPOINT", Admin),
     ("REPAIR.READ 1 a", Admin),
+    ("CACHE.QUERIES 0", Admin),
     ("CLIENT LIST", Admin),
     ("CLIENT KILL ID 1", Admin),
     ("SLOWLOG GET", Admin),
