@@ -159,7 +159,7 @@ async fn run_requests(
                 } else if turn_bytes >= TURN_BYTES {
                     turn_bytes = 0;
                     session.end_turn().await?;
-                    session.transport.wait_for(tokio::task::yield_now()).await?;
+                    session.transport.yield_turn(&input).await?;
                 }
             }
             Ok(Parsed::Ignored(length)) => input.consume_bytes(length),

@@ -21,7 +21,7 @@ use crate::commit_stages::StageStatistics;
 use crate::deletion_log::DeletionLog;
 use crate::import_pacing::ImportPacer;
 use crate::process_memory::ProcessMemory;
-use crate::read::{BlockingReads, ReadAdmission};
+use crate::read::{BlockingReads, ReadAdmission, Saturation};
 use crate::reload::ReloadRequests;
 use crate::resources::{MIN_MEMORY_LIMIT_BYTES, ResourceLimits};
 use crate::security::Security;
@@ -52,6 +52,7 @@ pub struct ServerContext {
     pub clients: Arc<Clients>,
     pub cold_reader: ColdReader,
     pub read_admission: Arc<ReadAdmission>,
+    pub saturation: Arc<Saturation>,
     pub warm_up: WarmUpState,
     pub import_pacer: ImportPacer,
     pub snapshots: Snapshots,
@@ -92,6 +93,7 @@ impl ServerContext {
         Self {
             cold_reader: ColdReader::start(options.get_io_thread_count()),
             read_admission: ReadAdmission::new(),
+            saturation: Saturation::new(options.get_io_thread_count()),
             warm_up: WarmUpState::default(),
             commit_stages: StageStatistics::default(),
             slow_log: SlowLog::new(options.http.slow_log_threshold),

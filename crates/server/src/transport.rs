@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -23,6 +23,7 @@ use crate::input_buffer::{
 };
 use crate::io_threads::with_current_thread;
 use crate::process_memory::ProcessMemory;
+use crate::read::ReadBacklog;
 use crate::reply_queue::ReplyQueue;
 use crate::watchdog::{Blocker, Watchdog};
 
@@ -45,6 +46,7 @@ pub const PLAIN_TEXT_REPLY: &[u8] = b"-ERR this node accepts only TLS connection
 pub struct Transport {
     stream: Box<dyn PeerStream>,
     pub replies: ReplyQueue,
+    pub read_backlog: ReadBacklog,
     watchdog: Watchdog,
     /// The I/O thread whose runtime polls the socket.
     thread_index: usize,
@@ -80,6 +82,7 @@ impl Transport {
         let handshake = security.accept_stream(socket, PLAIN_TEXT_REPLY);
         Ok(Self {
             stream: handshake.await?,
+            read_backlog: ReadBacklog::new(context.saturation.clone(), client.id, Instant::now()),
             replies: ReplyQueue::new(context.clone(), client),
             watchdog,
             thread_index,
@@ -243,6 +246,7 @@ impl Transport {
             return Poll::Ready(Ok(length > 0));
         }
         self.release_input(input);
+        self.read_backlog.record_block();
         // Whatever counts against the budget needs the timer, as nothing else polls an idle connection.
         if self.input_capacity + self.tls_input_bytes >= GRANULARITY_BYTES
             || self.overdraft_permit.is_some()
@@ -282,6 +286,22 @@ impl Transport {
         .await
     }
 
+    /// Lets the other connections of the thread run. `input` has the unexecuted requests.
+    pub async fn yield_turn(&mut self, input: &InputBuffer) -> io::Result<()> {
+        let mut next_turn = pin!(tokio::task::yield_now());
+        let wait = poll_fn(|context| {
+            self.send_replies(context)?;
+            match next_turn.as_mut().poll(context) {
+                Poll::Ready(()) => Poll::Ready(Ok(())),
+                Poll::Pending => self.check_connection(context, Blocker::Node),
+            }
+        });
+        wait.await?;
+        let backlog_bytes = input.get_length() + self.watchdog.get_unread_bytes()?;
+        (self.read_backlog).record_turn(backlog_bytes, Instant::now());
+        Ok(())
+    }
+
     /// Waits until `condition` holds. It must hold at the latest once all replies are sent.
     pub async fn wait_until(&mut self, condition: impl Fn(&Self) -> bool) -> io::Result<()> {
         if condition(self) {
@@ -308,9 +328,19 @@ impl Transport {
         timeout(CLOSE_TIMEOUT, self.stream.shutdown()).await?
     }
 
+    /// As [`Self::check_connection`], for a connection that waits for more than its next turn.
+    fn suspend<T>(&mut self, context: &mut Context<'_>, blocker: Blocker) -> Poll<io::Result<T>> {
+        self.read_backlog.record_block();
+        self.check_connection(context, blocker)
+    }
+
     /// Returns `Pending`, or the error with which the watchdog ends the connection. A full socket
     /// takes precedence over `blocker`.
-    fn suspend<T>(&mut self, context: &mut Context<'_>, blocker: Blocker) -> Poll<io::Result<T>> {
+    fn check_connection<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        blocker: Blocker,
+    ) -> Poll<io::Result<T>> {
         let blocker = if self.is_socket_full {
             Blocker::UnreadReplies
         } else {

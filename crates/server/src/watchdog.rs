@@ -45,7 +45,7 @@ pub struct Watchdog {
 impl Watchdog {
     /// # Safety
     ///
-    /// `socket` must be open whenever [`Self::check_connection`] is called.
+    /// `socket` must be open whenever a method is called.
     pub unsafe fn new(socket: RawFd) -> Self {
         Self {
             socket,
@@ -105,6 +105,13 @@ impl Watchdog {
             return Err(io::Error::other("the client has gone before its reply"));
         }
         Ok(())
+    }
+
+    /// Returns the length of what has arrived and is not received.
+    pub fn get_unread_bytes(&self) -> io::Result<usize> {
+        // SAFETY: the caller of `new` keeps the socket open.
+        let socket = unsafe { BorrowedFd::borrow_raw(self.socket) };
+        Ok(rustix::io::ioctl_fionread(socket)? as usize)
     }
 
     /// Unlike a read, this also finds the end of the stream behind unread requests.

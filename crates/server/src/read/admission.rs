@@ -4,6 +4,9 @@
 //! within that time. That number is the limit. It applies only after a multiple of it was exceeded
 //! without interruption for [`PERSISTENCE_INTERVAL_COUNT`] intervals, so a burst or a short stall of the
 //! disk delays reads but fails none.
+//!
+//! Threads that wait for a core, and disks that complete requests in bursts, need more pending reads
+//! for the same rate. So the limit rises while reads are refused although the queue runs empty.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -30,6 +33,10 @@ const MIN_LIMIT: f64 = 16.0;
 /// The limit shrinks by this factor as the merge pressure rises to 1. The requests of merges and of
 /// the log then wait behind fewer reads.
 const MIN_LIMIT_SCALE: f64 = 1.0 / 8.0;
+/// The queue has run empty if it was shorter than this fraction of the limit.
+const EMPTY_QUEUE_DIVISOR: usize = 4;
+/// The share of the limit for bursts that remains after an interval without an empty queue.
+const BURST_LIMIT_DECAY: f64 = 0.9;
 /// The weight of the last interval in the mean completion rate.
 const RATE_WEIGHT: f64 = 0.3;
 
@@ -120,6 +127,10 @@ struct LimitController {
     /// The consecutive intervals that contradict `is_overloaded`.
     contrary_interval_count: u32,
     interval_count: u64,
+    /// The limit of the last interval.
+    limit: Option<usize>,
+    /// The lowest limit that keeps the disk busy, if a lower one has failed to.
+    burst_limit: f64,
 }
 
 impl LimitController {
@@ -128,7 +139,15 @@ impl LimitController {
         self.mean_completion_rate +=
             RATE_WEIGHT * (sample.completion_rate - self.mean_completion_rate);
         let limit = (self.mean_completion_rate * TARGET_LATENCY.as_secs_f64()).max(MIN_LIMIT);
-        let limit = (limit * MIN_LIMIT_SCALE.powf(sample.merge_pressure.min(1.0))).ceil() as usize;
+        let limit = limit * MIN_LIMIT_SCALE.powf(sample.merge_pressure.min(1.0));
+        let has_idled = |&last_limit: &usize| {
+            sample.has_many_refusals && sample.min_pending_count * EMPTY_QUEUE_DIVISOR < last_limit
+        };
+        self.burst_limit = (self.limit.filter(has_idled))
+            .map_or(BURST_LIMIT_DECAY * self.burst_limit, |limit| {
+                2.0 * limit as f64
+            });
+        let limit = limit.max(self.burst_limit).ceil() as usize;
         let is_congested =
             sample.has_many_refusals || sample.min_pending_count > STANDING_QUEUE_FACTOR * limit;
         self.contrary_interval_count = match is_congested == self.is_overloaded {
@@ -142,7 +161,8 @@ impl LimitController {
         let is_probing = self.contrary_interval_count > 0
             || self.interval_count.is_multiple_of(PROBE_INTERVAL_COUNT);
         let factor = if is_probing { STANDING_QUEUE_FACTOR } else { 1 };
-        self.is_overloaded.then_some(factor * limit)
+        self.limit = self.is_overloaded.then_some(factor * limit);
+        self.limit
     }
 }
 
@@ -187,6 +207,7 @@ mod tests {
         repeat_sample(&mut controller, QUEUED, PERSISTENCE_INTERVAL_COUNT);
         let mut sample = Sample {
             has_many_refusals: true,
+            min_pending_count: 40,
             ..Sample::default()
         };
         assert_eq!(repeat_sample(&mut controller, sample, 50), Some(16));
@@ -206,6 +227,25 @@ mod tests {
             limit = controller.add_sample(Sample {
                 completion_rate: pending_count as f64 / LATENCY_S,
                 min_pending_count: pending_count,
+                has_many_refusals: pending_count < OFFERED_COUNT,
+                merge_pressure: 0.0,
+            });
+        }
+        assert_eq!(limit, None);
+    }
+
+    #[test]
+    fn overload_ends_if_only_the_limit_keeps_threads_without_a_core_from_serving_the_load() {
+        // The threads run every 20 ms, and then complete all pending reads.
+        const RUNS_PER_SECOND: f64 = 50.0;
+        const OFFERED_COUNT: usize = 140;
+        let mut controller = LimitController::default();
+        let mut limit = repeat_sample(&mut controller, QUEUED, PERSISTENCE_INTERVAL_COUNT);
+        for _ in 0..2 * PROBE_INTERVAL_COUNT {
+            let pending_count = OFFERED_COUNT.min(limit.unwrap_or(usize::MAX));
+            limit = controller.add_sample(Sample {
+                completion_rate: pending_count as f64 * RUNS_PER_SECOND,
+                min_pending_count: 0,
                 has_many_refusals: pending_count < OFFERED_COUNT,
                 merge_pressure: 0.0,
             });

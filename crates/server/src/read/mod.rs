@@ -4,6 +4,7 @@
 //! interleaved so that their CPU cache misses overlap. The replies are then written in order.
 
 mod admission;
+mod backlog;
 mod blocking;
 mod deferred;
 mod group;
@@ -21,6 +22,7 @@ use waybill_store::{IoMode, ReadError};
 use waybill_vfs::CacheMisses;
 
 pub use self::admission::ReadAdmission;
+pub use self::backlog::{ReadBacklog, Saturation};
 pub use self::blocking::BlockingReads;
 use self::blocking::ReadLimit;
 pub use self::deferred::DeferredRead;

@@ -32,6 +32,7 @@ impl Session<'_> {
         queries: Arguments<'_>,
     ) -> Result<(), Failure> {
         counters::record_read();
+        self.transport.read_backlog.admit_read()?;
         self.wait_for_confirmed_writes().await?;
         if options.min_lsn > 0
             || options.is_latest

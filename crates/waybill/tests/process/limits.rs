@@ -186,9 +186,7 @@ fn pipeline_reads(address: &str, read_count: usize) -> String {
     })
 }
 
-/// Open bug: `journal/overload-limits.md`.
 #[test]
-#[should_panic(expected = "no excess read is refused")]
 fn reads_that_saturate_the_cores_are_refused() {
     /// Twice the duration of an overload of the disk after which cold reads are refused.
     const MIN_OVERLOAD_DURATION: Duration = Duration::from_secs(1);
