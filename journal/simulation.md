@@ -227,8 +227,8 @@ in one build with a switch for each bug. The script requires no violation for a 
 | `confirm-without-quorum`, `answer-latest-from-earlier-round` | `Freshness` |
 | `commit-with-too-few-syncs` | `NoFalseError` |
 | `vote-for-shorter-log` | `NoFalseError` |
-| `ignore-stored-primary-term`, `reuse-lsn-after-election` | Nothing |
-| `force-promotion-without-jump` | A panic, but no check |
+| `reuse-lsn-after-election`, `force-promotion-without-jump` | Nothing at first. `UniqueLsn` now also covers uncommitted frames and the length of a jump |
+| `ignore-stored-primary-term` | Nothing: it loses only commits that no follower holds, and the seeds destroy no such disk |
 
 With `vote-for-shorter-log`, `forced_promotion_of_a_lagging_follower_keeps_the_commits_of_its_supporter` fails by `ForcedLoss`. A commit of a frame of an earlier term is caught only by a unit test of the tracker, and so has no patch.
 

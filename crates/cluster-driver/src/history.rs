@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use waybill_engine::{Epoch, is_same_generation};
-use waybill_replication::{NodeState, NodeStatus};
+use waybill_replication::{JUMP_LENGTH, NodeState, NodeStatus};
 use waybill_wal::{DatabaseId, Lsn};
 
 use crate::{NodeDriver, NodeIndex};
@@ -21,7 +21,8 @@ pub enum Invariant {
     SinglePrimary,
     /// A later primary holds every commit, unless a forced promotion has given it up.
     NoLoss,
-    /// Clients never see two frames with one LSN.
+    /// Clients never see two frames with one LSN. A synchronous election does not even log a frame at
+    /// the LSN of an uncommitted one, and a forced promotion skips those that it cannot know.
     UniqueLsn,
     /// A forced promotion gives up only commits that none of its supporters holds, or that an earlier
     /// primary in its history has lost.
@@ -65,6 +66,8 @@ struct EpochRecord {
     exposed_lsn: Lsn,
     /// As `exposed_lsn`, for the frames that a second machine holds.
     shipped_lsn: Lsn,
+    /// The last of its frames that any machine has synced while its membership was synchronous.
+    synchronous_lsn: Lsn,
     /// Whether its primary has ever acknowledged a commit alone.
     has_unshipped_commits: bool,
     has_accepted_writes: bool,
@@ -122,6 +125,12 @@ impl History {
                 .then(|| node.describe_member(driver.get_time()).vote);
             let vote_term = vote.flatten().map(|(term, _)| term);
             tree.machines.insert(index, (vote_term, end));
+            if database.is_synchronous()
+                && epochs.last() == Some(&tree.records[end.epoch_index].epoch)
+            {
+                let lsn = &mut tree.records[end.epoch_index].synchronous_lsn;
+                *lsn = durable_lsn.max(*lsn);
+            }
         }
         if let (Ok(_), Some(epoch)) = (node.get_writable(), epochs.last()) {
             tree.record_writable_epoch(tree.indexes_by_id[&epoch.id]);
@@ -242,12 +251,34 @@ impl EpochTree {
                 is_forced,
                 exposed_lsn: 0,
                 shipped_lsn: 0,
+                synchronous_lsn: 0,
                 has_unshipped_commits: false,
                 has_accepted_writes: false,
             });
             if is_forced {
                 self.check_supporters(index);
             }
+            if !is_imported {
+                self.check_first_lsn(index);
+            }
+        }
+    }
+
+    /// Checks the LSN of a new epoch frame.
+    fn check_first_lsn(&mut self, epoch_index: usize) {
+        let EpochRecord {
+            epoch, is_forced, ..
+        } = self.records[epoch_index];
+        if is_forced && epoch.first_lsn < epoch.previous_lsn + JUMP_LENGTH {
+            let detail = format!("the forced {epoch:?} does not jump");
+            self.add_violation(Invariant::UniqueLsn, detail);
+        }
+        let has_lsn = |other: &&EpochRecord| {
+            (other.epoch.first_lsn..=other.synchronous_lsn).contains(&epoch.first_lsn)
+        };
+        if let Some(other) = self.records.iter().find(has_lsn) {
+            let detail = format!("{epoch:?} starts at a frame of {:?}", other.epoch);
+            self.add_violation(Invariant::UniqueLsn, detail);
         }
     }
 

@@ -123,7 +123,10 @@ fn frozen_follower_shows_as_stalled_costs_bounded_resources_and_recovers() {
     wait_until("the log shrinks to its retention", || {
         // The reserve file holds no log. It keeps the size of the largest flush.
         let reserve_path = primary.disk.get_data_directory().join("wal/reserve");
-        let limit_bytes = (64 << 20) + std::fs::metadata(reserve_path).unwrap().len();
+        let reserve_bytes = std::fs::metadata(reserve_path).unwrap().len();
+        // 8 MiB, and memtables of at most 3/8 of the memory limit.
+        assert!(reserve_bytes <= (8 + 96) << 20, "{reserve_bytes}");
+        let limit_bytes = (64 << 20) + reserve_bytes;
         primary.disk.get_used_bytes("wal") + primary.disk.get_used_bytes("wal/spare") < limit_bytes
     });
     follower.send_signal(Signal::CONT);
