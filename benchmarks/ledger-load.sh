@@ -14,6 +14,7 @@
 #   CPU_LISTS       taskset lists: the primary, each follower, then the generator (default: no affinity)
 #   FOLLOWER_COUNT  default 4
 #   SERVE_OPTIONS   further options for every node
+#   SECURE          if 1, the nodes require TLS and the admin password, as `--users` needs
 #   BASE_PORT       default 7400
 #   TMPDIR          holds the data, which is removed afterwards
 #   FOLLOWER_TMPDIR holds the followers' data instead, such as /dev/shm
@@ -63,6 +64,13 @@ trap 'remove_cluster 2>/dev/null' EXIT
 
 mkdir -p "$log_directory"
 [[ -z ${FOLLOWER_SYNC_DELAY_US:-} ]] || cc -O2 -shared -fPIC -o "$directory/slow-syncs.so" "$scripts/slow-syncs.c"
+if [[ ${SECURE:-} == 1 ]]; then
+    WAYBILL_PASSWORD=$(openssl rand -hex 24)
+    export WAYBILL_PASSWORD WAYBILL_ADMIN_PASSWORD=$WAYBILL_PASSWORD WAYBILL_TLS_CA=$directory/node.pem
+    openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN=node -out "$WAYBILL_TLS_CA" \
+        -keyout "$directory/node.key" -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1 2>/dev/null
+    serve_options+=(--tls-cert "$WAYBILL_TLS_CA" --tls-key "$directory/node.key")
+fi
 "$waybill" init --data-dir "$directory/0" >/dev/null
 for ((index = 0; index <= follower_count; index++)); do
     addresses+=("127.0.0.1:$((base_port + index))")

@@ -2,6 +2,7 @@
 
 import os
 import socket
+import ssl
 import time
 from collections import Counter
 from contextlib import suppress
@@ -17,11 +18,30 @@ INFO_TIMEOUT_S = 2
 SECTOR_BYTES = 512
 
 
+def encode_command(command: str) -> bytes:
+    words = command.encode().split()
+    return b"*%d\r\n%b" % (
+        len(words),
+        b"".join(b"$%d\r\n%b\r\n" % (len(word), word) for word in words),
+    )
+
+
+def create_tls_context() -> ssl.SSLContext | None:
+    ca_file = os.environ.get("WAYBILL_TLS_CA")
+    return ssl.create_default_context(cafile=ca_file) if ca_file else None
+
+
 def read_info(address: str) -> dict[str, str]:
     host, port = address.rsplit(":", 1)
-    with socket.create_connection((host, int(port)), INFO_TIMEOUT_S) as connection:
-        connection.sendall(b"*1\r\n$4\r\nINFO\r\n")
+    connection = socket.create_connection((host, int(port)), INFO_TIMEOUT_S)
+    if tls_context := create_tls_context():
+        connection = tls_context.wrap_socket(connection, server_hostname=host)
+    with connection:
         stream = connection.makefile("rb")
+        if password := os.environ.get("WAYBILL_PASSWORD"):
+            connection.sendall(encode_command(f"AUTH {password}"))
+            stream.readline()
+        connection.sendall(encode_command("INFO"))
         header = stream.readline()
         if not header.startswith(b"$"):
             raise ConnectionError(f"{address} answered INFO with {header!r}")

@@ -52,6 +52,13 @@ impl<'a> Arguments<'a> {
         self.ranges.is_empty()
     }
 
+    /// Returns the length of the remaining arguments in the request.
+    #[inline]
+    pub fn get_length_bytes(&self) -> usize {
+        let ends = self.ranges.first().zip(self.ranges.last());
+        ends.map_or(0, |(first, last)| (last.1 - first.0) as usize)
+    }
+
     /// Returns a hash of the remaining arguments, which recognizes a resent request.
     pub fn get_fingerprint(&self) -> u64 {
         match (self.ranges.first(), self.ranges.last()) {

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
+use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::AbortHandle;
@@ -19,6 +20,7 @@ use waybill_protocol::limits::MAX_NAME_BYTES;
 use waybill_protocol::{Error, ErrorCode};
 
 use crate::eviction_queue::EvictionQueue;
+use crate::fair_share::UserShare;
 use crate::resources::DescriptorPlan;
 use crate::security::{Grant, Security};
 use crate::user_secrets::update_access;
@@ -36,6 +38,8 @@ pub struct Client {
     pub grant: Mutex<Option<Grant>>,
     /// The user as which the connection has authenticated instead.
     pub access: Mutex<Option<Arc<Access>>>,
+    /// What the time of its I/O thread counts against. A role has none.
+    pub share: ArcSwapOption<UserShare>,
     accept_time: Instant,
     request_count: AtomicU64,
     is_peer: AtomicBool,
@@ -132,6 +136,11 @@ impl Clients {
         self.plan.client_count - self.client_permits.available_permits()
     }
 
+    /// Returns the number of client slots that are free.
+    pub fn get_free_count(&self) -> usize {
+        self.client_permits.available_permits()
+    }
+
     /// Returns the reply to `CLIENT LIST`.
     pub fn format_list(&self) -> String {
         let clients: Vec<Arc<Client>> = self.by_id.lock().values().cloned().collect();
@@ -200,6 +209,7 @@ impl Clients {
             name: Mutex::default(),
             grant: Mutex::default(),
             access: Mutex::default(),
+            share: ArcSwapOption::empty(),
             accept_time: Instant::now(),
             request_count: AtomicU64::new(0),
             is_peer: AtomicBool::new(false),

@@ -156,7 +156,7 @@ async fn run_requests(
                 turn_bytes += length + new_backlog_bytes.saturating_sub(backlog_bytes);
                 if session.transport.overdraft_permit.is_some() {
                     Box::pin(end_overdraft(session, &mut input)).await?;
-                } else if turn_bytes >= TURN_BYTES {
+                } else if turn_bytes >= TURN_BYTES || session.has_used_its_time() {
                     turn_bytes = 0;
                     session.end_turn().await?;
                     session.transport.yield_turn(&input).await?;

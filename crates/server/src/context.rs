@@ -19,6 +19,7 @@ use crate::clients::Clients;
 use crate::cold_reads::ColdReader;
 use crate::commit_stages::StageStatistics;
 use crate::deletion_log::DeletionLog;
+use crate::fair_share::FairShares;
 use crate::import_pacing::ImportPacer;
 use crate::process_memory::ProcessMemory;
 use crate::read::{BlockingReads, ReadAdmission, Saturation};
@@ -55,6 +56,7 @@ pub struct ServerContext {
     pub saturation: Arc<Saturation>,
     pub warm_up: WarmUpState,
     pub import_pacer: ImportPacer,
+    pub fair_shares: FairShares,
     pub snapshots: Snapshots,
     /// Slow reads of an earlier LSN must end. It is 0 unless memtables take too much memory.
     min_read_lsn: AtomicU64,
@@ -92,6 +94,7 @@ impl ServerContext {
         let process_memory = ProcessMemory::new(kept_plan.get_admission_bytes());
         Self {
             cold_reader: ColdReader::start(options.get_io_thread_count()),
+            fair_shares: FairShares::new(options.get_io_thread_count()),
             read_admission: ReadAdmission::new(),
             saturation: Saturation::new(options.get_io_thread_count()),
             warm_up: WarmUpState::default(),

@@ -17,6 +17,7 @@ mod context;
 mod counters;
 mod deletion_log;
 mod eviction_queue;
+mod fair_share;
 mod health;
 mod http;
 mod import_pacing;
@@ -228,6 +229,7 @@ pub fn run_server(mut options: ServeOptions, hooks: ServerHooks) -> Result<(), S
             never = context.read_admission.control_limit(&node) => match never {},
             never = context.write_stall.sample_writes() => match never {},
             never = user_secrets::close_revoked_connections(&context) => match never {},
+            never = context.fair_shares.control_write_window() => match never {},
             never = context.expire_snapshots() => match never {},
             never = reloader.serve_reloads(&context, &connector, hooks.reload_options) => match never {},
             never = table_repair::repair_tables(&context, &connector) => match never {},

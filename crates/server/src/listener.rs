@@ -117,6 +117,11 @@ pub async fn accept_connections(mut listener: Listener, context: &Arc<ServerCont
             continue;
         };
         let (client, context) = (slot.client.clone(), context.clone());
+        if context.get_security().has_passwords() {
+            client
+                .share
+                .store(Some(context.fair_shares.unauthenticated.clone()));
+        }
         let connection = async move {
             let serve =
                 async { serve_connection(TcpStream::from_std(socket?)?, slot, &context).await };

@@ -104,6 +104,9 @@ pub fn record_write(
     let lsns = || (outcomes.iter().flatten()).filter_map(Outcome::get_commit_lsn);
     let (commit_count, last_lsn) = (lsns().count(), lsns().max());
     counters::record_commits(commit_count as u64, latency);
+    if commit_count > 0 {
+        (context.fair_shares).record_write(write.charge.as_ref(), latency);
+    }
     let break_down_commit = || {
         let trace = &context.node.get_writable().ok()?.trace;
         trace.break_down_commit(last_lsn?, write.start_time.elapsed(), write.execution_time)

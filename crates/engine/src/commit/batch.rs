@@ -205,7 +205,7 @@ impl CommitBatch {
     }
 
     /// Returns the memory that the commits occupy.
-    pub(super) fn get_size_bytes(&self) -> usize {
+    pub fn get_size_bytes(&self) -> usize {
         self.arena.len()
             + size_of_val(&*self.commits)
             + size_of_val(&*self.operations)

@@ -9,7 +9,7 @@ use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::task::Poll;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinHandle;
@@ -17,6 +17,7 @@ use waybill_engine::{CompletionQueue, ThreadClass};
 
 use self::scaling::{BusyTime, ThreadScaler};
 use crate::clients::Client;
+use crate::fair_share::UserShare;
 
 /// The long reads that can be in progress, per I/O thread.
 const BLOCKING_THREAD_COUNT: usize = 32;
@@ -35,10 +36,19 @@ pub struct IoThread {
     busy_time: RefCell<BusyTime>,
     /// The thread has been busy since then, which `busy_time` does not include yet.
     work_start_time: Cell<Instant>,
+    /// The number of times that the thread has waited for events.
+    idle_count: Cell<u64>,
 }
 
 impl IoThread {
+    /// Returns the time since the current poll of a connection began.
+    #[inline]
+    pub fn get_poll_duration(&self) -> Duration {
+        self.work_start_time.get().elapsed()
+    }
+
     fn begin_work(&self) {
+        self.idle_count.update(|count| count + 1);
         self.work_start_time.set(Instant::now());
     }
 
@@ -86,6 +96,14 @@ pub async fn run_cancellable<T: Send + 'static>(
     task.await.expect("work on a blocking thread has panicked")
 }
 
+/// Why a connection that is ready is not polled.
+enum Interruption {
+    /// It belongs on another thread.
+    Move,
+    /// Its user has had its share of this round.
+    Wait(Arc<UserShare>),
+}
+
 pub struct IoThreads {
     runtimes: Vec<Handle>,
     scaler: Arc<ThreadScaler>,
@@ -114,6 +132,7 @@ impl IoThreads {
                 blocking_pool: runtimes[0].clone(),
                 scaler: scaler.clone(),
                 work_start_time: Instant::now().into(),
+                idle_count: Cell::new(0),
                 busy_time: BusyTime::new(Instant::now()).into(),
             };
             let run = move || {
@@ -150,41 +169,102 @@ impl IoThreads {
         client: Arc<Client>,
         mut connection: Connection,
     ) {
-        let client_id = client.id;
-        let has_ended = poll_fn(|context| {
-            // A saturated thread may never park.
-            with_current_thread(IoThread::record_work);
-            if self.scaler.choose_thread(client_id) != index {
-                return Poll::Ready(false);
+        let mut has_turn = false;
+        loop {
+            let interruption = poll_fn(|context| {
+                // A saturated thread may never park.
+                let idle_count = with_current_thread(|thread| {
+                    thread.record_work();
+                    thread.idle_count.get()
+                });
+                if self.scaler.choose_thread(client.id) != index {
+                    return Poll::Ready(Some(Interruption::Move));
+                }
+                let Some(share) = &*client.share.load() else {
+                    return connection.as_mut().poll(context).map(|()| None);
+                };
+                let thread_share = share.get_thread_share(index);
+                if !std::mem::take(&mut has_turn) && !thread_share.has_turn(idle_count) {
+                    return Poll::Ready(Some(Interruption::Wait(share.clone())));
+                }
+                let result = connection.as_mut().poll(context);
+                thread_share
+                    .record_poll(with_current_thread(IoThread::get_poll_duration), idle_count);
+                result.map(|()| None)
+            });
+            match interruption.await {
+                None => return,
+                Some(Interruption::Move) => return self.spawn_connection(&client, connection),
+                Some(Interruption::Wait(share)) => {
+                    share.get_thread_share(index).wait_for_turn().await
+                }
             }
-            connection.as_mut().poll(context).map(|()| true)
-        });
-        if !has_ended.await {
-            self.spawn_connection(&client, connection);
+            has_turn = true;
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tokio::sync::mpsc;
 
     use super::*;
     use crate::clients::Clients;
+    use crate::fair_share::{FairShares, MAX_POLL_DURATION};
     use crate::resources::DescriptorPlan;
 
-    #[tokio::test]
-    async fn connection_moves_to_the_active_thread_and_can_be_closed_there() {
-        let clients = Clients::new(DescriptorPlan {
-            client_count: 1,
+    fn create_clients(client_count: usize) -> Arc<Clients> {
+        Clients::new(DescriptorPlan {
+            client_count,
             reserve_count: 0,
             peer_count: 0,
             http_count: 0,
             table_file_count: 0,
             blocking_thread_count: 1,
-        });
+        })
+    }
+
+    #[tokio::test]
+    async fn many_connections_of_one_user_get_no_more_polls_than_one_of_a_role() {
+        const BUSY_CONNECTION_COUNT: usize = 50;
+        const POLL_COUNT: usize = 500;
+        let (clients, threads) = (
+            create_clients(BUSY_CONNECTION_COUNT + 1),
+            IoThreads::start(1, 1).unwrap(),
+        );
+        let user = FairShares::new(1).add_connection("busy", 1).unwrap();
+        let (sender, mut polls) = mpsc::unbounded_channel();
+        let mut slots = Vec::new();
+        for index in 0..=BUSY_CONNECTION_COUNT {
+            let (slot, sender) = (
+                clients
+                    .admit_connection(([127, 0, 0, 1], 1).into())
+                    .await
+                    .unwrap(),
+                sender.clone(),
+            );
+            slot.client
+                .share
+                .store((index > 0).then(|| user.share.clone()));
+            let connection = async move {
+                while sender.send(index).is_ok() {
+                    std::thread::sleep(MAX_POLL_DURATION * index.min(1) as u32);
+                    tokio::task::yield_now().await;
+                }
+            };
+            threads.spawn_connection(&slot.client, Box::pin(connection));
+            slots.push(slot);
+        }
+        let mut counts = [0; BUSY_CONNECTION_COUNT + 1];
+        while counts[1..].iter().sum::<usize>() < POLL_COUNT {
+            counts[polls.recv().await.unwrap()] += 1;
+        }
+        assert!(counts[0] >= POLL_COUNT * 9 / 10, "{counts:?}");
+    }
+
+    #[tokio::test]
+    async fn connection_moves_to_the_active_thread_and_can_be_closed_there() {
+        let clients = create_clients(1);
         let slot = clients
             .admit_connection(([127, 0, 0, 1], 1).into())
             .await

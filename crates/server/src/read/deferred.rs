@@ -14,6 +14,7 @@ use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
 use crate::clients::Client;
 use crate::context::ServerContext;
 use crate::counters;
+use crate::fair_share::BlockingWork;
 use crate::reply_queue::DeferredReply;
 use crate::slow_log::describe_request;
 
@@ -45,7 +46,13 @@ impl DeferredRead {
         let client = client.clone();
         Ok(tokio::spawn(async move {
             let (read, reply) = self
-                .encode_reply(&context, misses, permit, [reservation, waiting_reservation])
+                .encode_reply(
+                    &context,
+                    &client,
+                    misses,
+                    permit,
+                    [reservation, waiting_reservation],
+                )
                 .await;
             let latency = read.start_time.elapsed();
             counters::record_read_latency(1, latency);
@@ -58,6 +65,7 @@ impl DeferredRead {
     async fn encode_reply(
         self,
         context: &Arc<ServerContext>,
+        client: &Client,
         misses: CacheMisses,
         mut permit: Option<ReadPermit>,
         [reservation, waiting_reservation]: [Reservation; 2],
@@ -75,6 +83,10 @@ impl DeferredRead {
         };
         // A read that a ring has not completed is a long one, whose latency says nothing about the disk.
         permit.take_if(|_| context.cold_reader.has_rings());
+        let _user_permit = match client.share.load_full().filter(|_| permit.is_none()) {
+            Some(share) => Some(share.acquire_permit(BlockingWork::LongRead).await),
+            None => None,
+        };
         let state = (
             read,
             reservation,

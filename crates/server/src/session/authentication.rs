@@ -97,10 +97,13 @@ impl Session<'_> {
                     "invalid password, or a user other than default or the password's role or user";
                 Error::new(ErrorCode::WrongPassword, message)
             })?);
+            self.join_user(access.get_name())?;
             *self.slot.client.grant.lock() = None;
             (self.role, self.access) = (Role::Write, Some(access));
         }
         self.slot.client.access.lock().clone_from(&self.access);
+        self.user.take_if(|_| self.access.is_none());
+        (self.slot.client.share).store(self.user.as_ref().map(|user| user.share.clone()));
         self.mark_authenticated();
         Ok(())
     }

@@ -15,6 +15,7 @@ use super::rights::{authorize_feed, sign_cursor, verify_cursor};
 use super::users::write_optional;
 use super::{Failure, Session};
 use crate::budget::SMALL_BUFFER_BYTES;
+use crate::fair_share::BlockingWork;
 use crate::io_threads::spawn_blocking;
 use crate::read::{write_column_definition, write_column_types, write_columns};
 
@@ -46,6 +47,7 @@ impl Session<'_> {
                 .wait_for_lsn(&database, timeout_at(deadline, is_applied))
                 .await?;
 
+            let _user_permit = self.acquire_permit(BlockingWork::FeedPage).await?;
             let permit = self.context.feed_permits.clone().acquire_owned();
             let permit = self.wait_on_database(&database, permit).await?;
             // A page that is ready but not yet queued holds `permit`, which bounds its memory.

@@ -15,6 +15,7 @@ mod indexes;
 mod pinned_views;
 mod reads;
 mod rights;
+mod sharing;
 mod users;
 mod waits;
 mod writes;
@@ -33,6 +34,7 @@ use crate::clients::Slot;
 use crate::command_docs::write_command_docs;
 use crate::context::ServerContext;
 use crate::counters;
+use crate::fair_share::{UserConnection, WriteCharge};
 use crate::info::format_info;
 use crate::security::Role;
 use crate::transport::Transport;
@@ -72,6 +74,9 @@ pub struct Session<'a> {
     role: Role,
     /// The named user of the connection, as of its last request.
     access: Option<Arc<Access>>,
+    user: Option<UserConnection>,
+    /// That of the commits which are being prefetched.
+    write_charge: Option<WriteCharge>,
     modes: UnsupportedModes,
     discovery: Option<Box<Discovery>>,
     /// ioredis closes a connection from a Sentinel unless `role` in `INFO` is `master` or `slave`.
@@ -90,6 +95,8 @@ impl<'a> Session<'a> {
             slot,
             role: context.get_security().get_initial_role(),
             access: None,
+            user: None,
+            write_charge: None,
             modes: UnsupportedModes::default(),
             discovery: None,
             needs_redis_role_names: false,
@@ -140,7 +147,8 @@ impl<'a> Session<'a> {
                 let is_demoted =
                     error.code == ErrorCode::ReadOnly && self.context.has_accepted_writes();
                 let is_revoked = error.code == ErrorCode::NoAuth && self.access.is_some();
-                Ok(if is_demoted || is_revoked {
+                let is_refused = error.code == ErrorCode::TryAgain && !self.is_authenticated();
+                Ok(if is_demoted || is_revoked || is_refused {
                     Disposition::Close
                 } else {
                     Disposition::Continue
@@ -188,6 +196,7 @@ impl<'a> Session<'a> {
             } => self.commit(id, after_lsn, operations).await?,
             Command::Read { options, queries } => self.read(options, queries).await?,
             Command::ResolveCommit { id, after_lsn } => {
+                self.wait_for_write_window(0).await?;
                 let (_, batch) = self.get_commit_batch()?;
                 batch.add_resolve(id);
                 batch.set_after_lsn(after_lsn);

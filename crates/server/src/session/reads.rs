@@ -15,6 +15,7 @@ use super::waits::run_with_check;
 use super::{Failure, Session};
 use crate::budget::SMALL_BUFFER_BYTES;
 use crate::counters;
+use crate::fair_share::MAX_POLL_DURATION;
 use crate::io_threads::run_cancellable;
 use crate::read::{DeferredRead, FirstAttempts, MAX_INLINE_REPLY_BYTES, write_column_types};
 use crate::slow_log::describe_request;
@@ -138,6 +139,7 @@ impl Session<'_> {
             answered_count += 1;
             if !self.transport.has_capacity()
                 || self.transport.replies.get_backlog_bytes() > max_backlog_bytes
+                || (self.user.is_some() && reply_time - start_time > MAX_POLL_DURATION)
             {
                 break;
             }

@@ -3,6 +3,7 @@
 mod isolation;
 mod life_cycle;
 mod rights;
+mod sharing;
 mod subcommands;
 
 use crate::harness::{Connection, Disk, Node, PASSWORD_SUFFIX, Secrets, wait_until};
