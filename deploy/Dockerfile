@@ -5,12 +5,13 @@ WORKDIR /source
 COPY Cargo.toml Cargo.lock README.md ./
 COPY .cargo .cargo
 COPY crates crates
-RUN CARGO_PROFILE_RELEASE_DEBUG=false cargo build --release --locked --package waybill-db
+COPY scripts scripts
+RUN CARGO_PROFILE_RELEASE_DEBUG=false scripts/build-release.sh
 
 FROM debian:bookworm-slim
 RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates && rm -r /var/lib/apt/lists
 RUN useradd --uid 7400 --no-create-home waybill && install --directory --owner waybill --mode 0700 /data
-COPY --from=build /source/target/release/waybill /usr/local/bin/waybill
+COPY --from=build /source/target/pgo/release/waybill /usr/local/bin/waybill
 USER 7400
 VOLUME /data
 # With these addresses, `serve` refuses to start without a password, TLS and WAYBILL_ADVERTISE. That has

@@ -102,9 +102,11 @@ if [[ ${1:---check} != --check ]]; then
 fi
 umask 022
 install_toolchain
-build_waybill
+scripts/build-release.sh
+target_directory=$(realpath "${CARGO_TARGET_DIR:-target}")
+waybill=$target_directory/pgo/release/waybill
 version=$("$waybill" --version | cut -d' ' -f2)
-output_directory=$(dirname "$(dirname "$waybill")")/dist
+output_directory=$target_directory/dist
 mkdir -p "$output_directory"
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT

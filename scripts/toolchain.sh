@@ -93,6 +93,22 @@ install_fuzzer() {
     has_command cargo-fuzz || cargo install --quiet --locked --root "$prefix" cargo-fuzz
 }
 
+# Installs the llvm-profdata of the LLVM version that rustc has, and stores its path in $LLVM_PROFDATA.
+# shellcheck disable=SC2034 # Used by the scripts that source this file.
+install_profile_merger() {
+    if has_command micromamba; then
+        local prefix version
+        prefix=$(realpath --canonicalize-missing "${CARGO_TARGET_DIR:-target}/llvm-tools")
+        version=$(rustc -vV | sed -n 's/^LLVM version: \([0-9]*\).*/\1/p')
+        micromamba create --quiet --yes --root-prefix "$prefix-cache" --prefix "$prefix" \
+            --override-channels --channel conda-forge "llvm-tools=$version"
+        LLVM_PROFDATA=$prefix/bin/llvm-profdata
+    else
+        rustup component add llvm-tools
+        LLVM_PROFDATA=$(dirname "$(rustc --print target-libdir)")/bin/llvm-profdata
+    fi
+}
+
 # Builds the release binary and stores its path in $waybill.
 build_waybill() {
     cargo build --release --locked --package waybill-db
