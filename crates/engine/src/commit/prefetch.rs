@@ -72,7 +72,7 @@ impl CommitBatch {
                     _reservation: reservation,
                     has_effects: false,
                 });
-                self.execute_speculatively(view.get_schema());
+                self.execute_speculatively(0, view.get_schema());
                 if view.get_schema().has_indexes() && !self.load_unique_entries(view, io_mode) {
                     self.release_rows();
                     return Err(WouldBlock);
@@ -84,7 +84,7 @@ impl CommitBatch {
         Ok(())
     }
 
-    /// Reads the rows for one turn, from the commit at `first_index` on. It needs no reservation,
+    /// Reads the rows for one turn, from the commit at `first_index` on, and executes on them. It needs no reservation,
     /// because only one batch has its turn at a time.
     pub(crate) fn load_turn(
         &mut self,
@@ -109,6 +109,7 @@ impl CommitBatch {
             _reservation: Reservation::default(),
             has_effects: false,
         });
+        self.execute_speculatively(first_index, view.get_schema());
     }
 
     /// Frees the prefetched rows.

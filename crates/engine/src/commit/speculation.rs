@@ -16,6 +16,8 @@ use crate::catalog::Catalog;
 /// Bounds the bytes that a speculation copies per operation. The cost of a larger row is that of
 /// its copies, most of which the sequencer would make anyway.
 const MAX_WORK_BYTES_PER_OPERATION: usize = 4 << 10;
+/// Bounds the memory of the effects.
+const MAX_ARENA_BYTES: usize = 16 << 20;
 /// A thread keeps the buffers of its executor only if the batch was no larger.
 const MAX_RETAINED_BYTES: usize = 256 << 10;
 
@@ -42,16 +44,18 @@ thread_local! {
 }
 
 impl CommitBatch {
-    /// Stores the effects that the commits have on the prefetched rows. They take at most twice the
-    /// memory of the batch, and its connection accounts for them. `catalog` is that of the prefetch.
-    pub(super) fn execute_speculatively(&mut self, catalog: &Catalog) {
-        if self.arena.len() > self.operations.len() * MAX_WORK_BYTES_PER_OPERATION {
+    /// Stores the effects that the loaded commits from `first_index` on have on their rows. They take at most
+    /// twice the memory of the batch, which its connection or its turn accounts for. `catalog` is that of the prefetch.
+    pub(super) fn execute_speculatively(&mut self, first_index: usize, catalog: &Catalog) {
+        let max_arena_bytes = self.operations.len() * MAX_WORK_BYTES_PER_OPERATION;
+        if self.arena.len() > max_arena_bytes.min(MAX_ARENA_BYTES) {
             return;
         }
         let read_set = self.read_set.as_mut().expect("the batch is prefetched");
         read_set.has_effects = true;
+        let indexes = first_index..read_set.end_commit_index;
         EXECUTOR.with_borrow_mut(|executor| {
-            for index in 0..self.commits.len() {
+            for index in indexes {
                 let Ok(CommitBody::Transaction(transaction)) = &self.commits[index].body else {
                     continue;
                 };
