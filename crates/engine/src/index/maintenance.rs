@@ -4,7 +4,7 @@
 //! to date as it does the rows of a commit, and logs the entries. The position of a build or a sweep is in
 //! the log too, so any later primary continues it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
@@ -21,7 +21,7 @@ use crate::{Database, PendingOutcomes, Table, View, WriteRequest};
 const MAX_STEP_READ_BYTES: usize = 4 << 20;
 /// A step of a sweep that finds few stale entries passes this many times the rows of a step.
 const MAX_STEP_BATCH_COUNT: usize = 8;
-/// This many indexes can wait for the commit of a step at once.
+/// This many steps can wait for their commits at once. That bounds the replay that builds add to a commit's.
 const MAX_PENDING_STEP_COUNT: usize = 8;
 /// A sweep reads one in this many of the rows that are not in memory, until one shows a stale entry.
 const COLD_SAMPLE_INTERVAL: usize = 32;
@@ -35,8 +35,10 @@ const SWEEP_PAUSE_RATIO: u32 = 3;
 /// What spaces the steps of one index.
 #[derive(Default)]
 struct Pacing {
-    /// The outcome of the submitted step, which the next one must follow.
-    pending: Option<PendingOutcomes>,
+    /// The outcomes of the submitted steps, oldest first.
+    pending: VecDeque<PendingOutcomes>,
+    /// Where a build continues while `pending` is not empty. A sweep waits for each of its steps.
+    next_build_key: Option<Vec<u8>>,
     /// When this primary took its first step of the current sweep.
     sweep_start_time: Option<Duration>,
     /// The index gets no step before this.
@@ -53,21 +55,19 @@ pub(crate) struct IndexMaintenance {
 
 impl IndexMaintenance {
     fn count_pending_steps(&self) -> usize {
-        (self
-            .pacings
-            .values()
-            .filter(|pacing| pacing.pending.is_some()))
-        .count()
+        (self.pacings.values().map(|pacing| pacing.pending.len())).sum()
     }
 
     fn take_outcomes(&mut self, now: Duration) {
         for pacing in self.pacings.values_mut() {
-            if let Some(pending) = &mut pacing.pending
+            while let Some(pending) = pacing.pending.front_mut()
                 && let Poll::Ready(outcomes) =
                     Pin::new(pending).poll(&mut Context::from_waker(Waker::noop()))
             {
-                pacing.pending = None;
+                pacing.pending.pop_front();
                 if outcomes[0].is_err() {
+                    // The sequencer refuses the steps that follow too.
+                    pacing.next_build_key = None;
                     pacing.resume_time = now + MIN_PAUSE;
                 }
             }
@@ -79,16 +79,16 @@ impl IndexMaintenance {
         &mut self,
         view: &'a View,
         now: Duration,
-    ) -> Option<(&'a Table, &'a Index, &'a [u8])> {
+    ) -> Option<(&'a Table, &'a Index, Vec<u8>)> {
         let catalog = view.get_schema();
         self.pacings.retain(|&id, _| catalog.has_index(id));
-        let is_due = |id| {
-            (self.pacings.get(&id))
-                .is_none_or(|pacing| pacing.pending.is_none() && pacing.resume_time <= now)
+        let find_start_key = |index: &'a Index| match self.pacings.get(&index.id) {
+            Some(pacing) if pacing.resume_time > now => None,
+            Some(pacing) if !pacing.pending.is_empty() => pacing.next_build_key.as_deref(),
+            _ => index.status.get_next_key(),
         };
-        let candidate = (catalog.iter_maintained_indexes())
-            .filter(|(_, index)| is_due(index.id))
-            .filter_map(|(table, index)| Some((table, index, index.status.get_next_key()?)))
+        let (table, index, start_key) = (catalog.iter_maintained_indexes())
+            .filter_map(|(table, index)| Some((table, index, find_start_key(index)?)))
             .min_by_key(|(_, index, _)| {
                 (
                     index.status.state == IndexState::Ready,
@@ -96,8 +96,8 @@ impl IndexMaintenance {
                     index.id,
                 )
             })?;
-        self.last_index_id = candidate.1.id;
-        Some(candidate)
+        self.last_index_id = index.id;
+        Some((table, index, start_key.to_vec()))
     }
 }
 
@@ -122,7 +122,7 @@ impl Database {
             return Ok(false);
         };
         let mut step = Step {
-            work: IndexWork::new(index.id, start_key, view.get_lsn(), pin),
+            work: IndexWork::new(index.id, &start_key, view.get_lsn(), pin),
             row_count: self.options.index_step_row_count,
             view: &view,
             table,
@@ -132,8 +132,8 @@ impl Database {
         let pacing = maintenance.pacings.entry(index.id).or_default();
         let is_sweep = index.status.state == IndexState::Ready;
         let result = match is_sweep {
-            true => step.continue_sweep(start_key),
-            false => step.read_unbuilt_rows(start_key),
+            true => step.continue_sweep(&start_key),
+            false => step.read_unbuilt_rows(&start_key),
         };
         (result.map_err(ReadError::into_storage_error))
             .inspect_err(|_| pacing.resume_time = now + MIN_PAUSE)?;
@@ -144,8 +144,9 @@ impl Database {
                 pacing.resume_time = now + MIN_PAUSE.max(duration * SWEEP_PAUSE_RATIO);
             }
         }
+        pacing.next_build_key = step.work.next_key.clone().filter(|_| !is_sweep);
         let outcomes = self.submit(WriteRequest::MaintainIndex(Box::new(step.work)));
-        pacing.pending = Some(outcomes);
+        pacing.pending.push_back(outcomes);
         Ok(true)
     }
 
