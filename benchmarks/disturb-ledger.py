@@ -1,0 +1,143 @@
+#!/usr/bin/env python3
+"""Runs measure-costs.py beside a second client of the primary, which starts with the measurement.
+
+usage: DISTURBANCE=NAME GENERATOR=benchmarks/disturb-ledger.py benchmarks/ledger-load.sh [OPTION ...]
+  large-commits  one commit of 30,000 INCRs on rows of 100 bytes every 0.3 s
+  index-build    two indexes on the shipments from the start, and the build of a third after 3 s
+  reconnect      closes all other connections after 3 s, and reports when as many have sent a command
+With WAYBILL_TLS_CA, it connects with TLS.
+"""
+
+import os
+import re
+import socket
+import ssl
+import statistics
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+DELAY_SECONDS = 3
+LARGE_COMMIT_ROW_COUNT = 30_000
+LARGE_COMMIT_INTERVAL_SECONDS = 0.3
+
+
+def encode_command(command: str) -> bytes:
+    words = command.split()
+    return (f"*{len(words)}\r\n" + "".join(f"${len(w)}\r\n{w}\r\n" for w in words)).encode()
+
+
+class Connection:
+    def __init__(self) -> None:
+        host, port = os.environ["WAYBILL_ADDRESS"].rsplit(":", 1)
+        self.socket = socket.create_connection((host, int(port)))
+        if ca_path := os.environ.get("WAYBILL_TLS_CA"):
+            context = ssl.create_default_context(cafile=ca_path)
+            self.socket = context.wrap_socket(self.socket, server_hostname=host)
+        self.reader = self.socket.makefile("rb")
+
+    def read_reply(self) -> str:
+        """Returns the text of a reply. The elements of an array are joined by spaces."""
+        line = self.reader.readline().decode().rstrip()
+        kind, text = line[0], line[1:]
+        if kind == "-":
+            raise RuntimeError(text)
+        if kind == "*":
+            return " ".join(self.read_reply() for _ in range(int(text)))
+        if kind == "$" and text != "-1":
+            return self.reader.read(int(text) + 2).decode()[:-2]
+        return text
+
+    def run_command(self, command: str) -> str:
+        self.socket.sendall(encode_command(command))
+        return self.read_reply()
+
+
+def create_counters(connection: Connection) -> None:
+    connection.run_command("TABLE.CREATE counters count INT text TEXT")
+    rows = (f"PUT counters {key} 1 text {'x' * 100}" for key in range(LARGE_COMMIT_ROW_COUNT))
+    connection.run_command(f"COMMIT - {' '.join(rows)}")
+
+
+def send_large_commits(connection: Connection, has_ended: threading.Event) -> str:
+    rows = (f"INCR counters {key} count 1" for key in range(LARGE_COMMIT_ROW_COUNT))
+    request, latencies = encode_command(f"COMMIT - {' '.join(rows)}"), [0.0]
+    while not has_ended.wait(LARGE_COMMIT_INTERVAL_SECONDS - latencies[-1]):
+        start_time = time.monotonic()
+        connection.socket.sendall(request)
+        connection.read_reply()
+        latencies.append(time.monotonic() - start_time)
+    return f"{len(latencies) - 1} large commits, p50 {statistics.median(latencies) * 1e3:.0f} ms"
+
+
+def create_indexes(connection: Connection) -> None:
+    # The generator repeats this definition. Each scan changes both indexes.
+    columns = "scan_count INT status INT depot INT updated_at INT parties TEXT"
+    connection.run_command(f"TABLE.CREATE shipments {columns}")
+    connection.run_command("INDEX.CREATE - shipments by_depot 2 depot status")
+    connection.run_command("INDEX.CREATE - shipments by_update 1 updated_at")
+
+
+def build_index(connection: Connection, has_ended: threading.Event) -> str:
+    time.sleep(DELAY_SECONDS)
+    start_time = time.monotonic()
+    connection.run_command("INDEX.CREATE - shipments by_scan_count 1 scan_count")
+    while not has_ended.wait(0.05):
+        try:
+            connection.run_command("READ FIND shipments INDEX by_scan_count LIMIT 1")
+            return f"built the third index in {time.monotonic() - start_time:.1f} s"
+        except RuntimeError as error:
+            if not str(error).startswith("TRYAGAIN"):
+                raise
+    return f"the third index is not built: {connection.run_command('INDEX.LIST')[-200:]}"
+
+
+def close_connections(connection: Connection, has_ended: threading.Event) -> str:
+    def list_active_ids() -> set[str]:
+        clients = connection.run_command("CLIENT LIST")
+        return set(re.findall(r"^id=(\d+) .*flags=N tot-cmds=[1-9]", clients, re.MULTILINE))
+
+    connection.run_command("CLIENT SETNAME disturbance")
+    time.sleep(DELAY_SECONDS)
+    own_ids = re.findall(r"id=(\d+) \S+ name=disturbance", connection.run_command("CLIENT LIST"))
+    closed_ids, start_time = list_active_ids() - set(own_ids), time.monotonic()
+    connection.socket.sendall(b"".join(encode_command(f"CLIENT KILL ID {i}") for i in closed_ids))
+    for _ in closed_ids:
+        connection.read_reply()
+    # The few connections of the generator's probes reconnect at their next use.
+    while (new_count := len(list_active_ids() - closed_ids) - 1) < len(closed_ids) - 10:
+        if has_ended.wait(0.05):
+            break
+    seconds = time.monotonic() - start_time
+    return f"{new_count} of {len(closed_ids)} connections were back after {seconds:.2f} s"
+
+
+Disturbance = tuple[Callable[[Connection], None], Callable[[Connection, threading.Event], str]]
+DISTURBANCES: dict[str, Disturbance] = {
+    "large-commits": (create_counters, send_large_commits),
+    "index-build": (create_indexes, build_index),
+    "reconnect": (lambda _: None, close_connections),
+}
+
+
+def main() -> int:
+    prepare, disturb = DISTURBANCES[os.environ["DISTURBANCE"]]
+    connection, has_ended = Connection(), threading.Event()
+    prepare(connection)
+    thread = threading.Thread(target=lambda: print(disturb(connection, has_ended)))
+    command = [str(Path(__file__).with_name("measure-costs.py")), *sys.argv[1:]]
+    generator = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
+    assert generator.stderr
+    for line in generator.stderr:
+        print(line, end="", file=sys.stderr, flush=True)
+        if line.startswith("measuring"):
+            thread.start()
+    has_ended.set()
+    return generator.wait()
+
+
+if __name__ == "__main__":
+    sys.exit(main())
