@@ -80,18 +80,18 @@ impl KeyFilter {
         entries: &[Entry<'_>],
         budget_bytes: u64,
     ) {
-        let mut previous_prefix = None;
+        let (mut hashes, mut previous_prefix) = (Vec::with_capacity(2 * entries.len()), None);
         for entry in entries {
-            self.add_hash(
-                EntryKey::new(table, EntryKind::Row, entry.key).hash,
-                budget_bytes,
-            );
+            hashes.push(EntryKey::new(table, EntryKind::Row, entry.key).hash);
             if let Some(prefix) = key_prefix.get_complete_prefix(entry.key)
                 && previous_prefix.replace(prefix) != Some(prefix)
             {
-                let key = EntryKey::new(table, EntryKind::ForwardPrefix, prefix);
-                self.add_hash(key.hash, budget_bytes);
+                hashes.push(EntryKey::new(table, EntryKind::ForwardPrefix, prefix).hash);
             }
+        }
+        // In a loop this short, the CPU overlaps the cache misses.
+        for hash in hashes {
+            self.add_hash(hash, budget_bytes);
         }
     }
 
