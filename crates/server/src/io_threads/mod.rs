@@ -1,6 +1,7 @@
 //! The threads that serve connections. Each has its own runtime, and a connection moves to another
 //! one, between two polls of its task, when the number of active threads changes.
 
+mod assignment;
 mod scaling;
 
 use std::cell::{Cell, OnceCell, RefCell};

@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use super::assignment::Assignments;
+
 /// A thread reports its busy time after this interval times the number of active threads. With fewer
 /// of them, a burst builds a backlog faster.
 const REPORT_INTERVAL: Duration = Duration::from_millis(3);
@@ -16,10 +18,12 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(3);
 const SATURATED_UTILIZATION: f64 = 0.98;
 /// The other limits apply to the busiest thread in a period of this length.
 const PERIOD: Duration = Duration::from_millis(150);
-const MAX_UTILIZATION: f64 = 0.9;
-/// Below this, one thread is deactivated if the others would stay below [`MAX_PROJECTED_UTILIZATION`].
-const MIN_UTILIZATION: f64 = 0.7;
-const MAX_PROJECTED_UTILIZATION: f64 = 0.85;
+const MAX_UTILIZATION: f64 = 0.8;
+/// Threads are deactivated if the others would have stayed below this in each period of [`HOLD_TIME`].
+const MAX_PROJECTED_UTILIZATION: f64 = 0.75;
+/// An activated thread stays for at least this long. A load that saturates the threads now and then
+/// would otherwise do so several times per second, and move its connections each time.
+const HOLD_TIME: Duration = Duration::from_secs(2);
 
 /// The time since `start_time` in which a thread has not waited for events.
 pub struct BusyTime {
@@ -38,6 +42,9 @@ struct Period {
     start_time: Instant,
     /// For each thread, the sums of the busy and of the elapsed times of its reports.
     totals: Vec<(Duration, Duration)>,
+    /// Since then, `needed_count` threads would have sufficed for each earlier period.
+    surplus_start_time: Instant,
+    needed_count: usize,
 }
 
 impl Period {
@@ -52,6 +59,7 @@ impl Period {
 
 pub struct ThreadScaler {
     thread_count: usize,
+    assignments: Assignments,
     /// The threads with a lower index are active. Changes only under the lock of `period`.
     active_count: AtomicUsize,
     period: Mutex<Period>,
@@ -59,23 +67,24 @@ pub struct ThreadScaler {
 
 impl ThreadScaler {
     pub fn new(thread_count: usize, start_time: Instant) -> Self {
-        let totals = vec![Default::default(); thread_count];
+        let period = Period {
+            start_time,
+            totals: vec![Default::default(); thread_count],
+            surplus_start_time: start_time,
+            needed_count: 1,
+        };
         Self {
             thread_count,
+            assignments: Assignments::new(thread_count),
             active_count: thread_count.into(),
-            period: Mutex::new(Period { start_time, totals }),
+            period: Mutex::new(period),
         }
     }
 
-    /// Returns the index of an active thread. Consecutive ids are spread evenly, and each keeps its
-    /// own thread for as long as that is active.
+    /// Returns the index of an active thread.
     #[inline]
     pub fn choose_thread(&self, client_id: u64) -> usize {
-        let (id, active_count) = (client_id as usize, self.active_count.load(Relaxed));
-        match id % self.thread_count {
-            own_index if own_index < active_count => own_index,
-            own_index => (own_index + id / self.thread_count) % active_count,
-        }
+        (self.assignments).get_thread_index(client_id, self.active_count.load(Relaxed))
     }
 
     /// Evaluates and restarts the `busy_time` of a thread, if its report is due.
@@ -96,17 +105,19 @@ impl ThreadScaler {
             return;
         }
         let mut count = self.active_count.load(Relaxed);
-        let load = period.get_max_utilization() * count as f64;
-        let get_utilization = |count: usize| load / count as f64;
-        if is_saturated || get_utilization(count) > MAX_UTILIZATION {
+        let utilization = period.get_max_utilization();
+        let needed_count = (utilization * count as f64 / MAX_PROJECTED_UTILIZATION).ceil() as usize;
+        period.needed_count = period.needed_count.max(needed_count);
+        let is_overloaded = is_saturated || utilization > MAX_UTILIZATION;
+        let has_surplus = !is_overloaded && period.needed_count < count;
+        let is_due = now - period.surplus_start_time >= HOLD_TIME;
+        if is_overloaded {
             count = (count + 1).min(self.thread_count);
-        } else {
-            while count > 1
-                && get_utilization(count) < MIN_UTILIZATION
-                && get_utilization(count - 1) < MAX_PROJECTED_UTILIZATION
-            {
-                count -= 1;
-            }
+        } else if has_surplus && is_due {
+            count = period.needed_count;
+        }
+        if !has_surplus || is_due {
+            (period.surplus_start_time, period.needed_count) = (now, 1);
         }
         period.start_time = now;
         period.totals.fill(Default::default());
@@ -139,33 +150,27 @@ mod tests {
 
     #[test]
     fn active_threads_follow_the_load() {
-        let phases = [(0.1, 8, 500), (20.0, 8, 50), (1.2, 8, 500), (2.2, 8, 500)];
+        let phases = [(0.1, 8, 2500), (20.0, 8, 50), (1.2, 8, 4500), (2.2, 8, 500)];
         assert_eq!(simulate_load(phases), [1, 8, 2, 3]);
     }
 
     #[test]
     fn thread_stays_active_if_the_others_would_be_nearly_saturated() {
-        assert_eq!(simulate_load([(0.88, 8, 1000), (0.8, 8, 500)]), [2, 1]);
+        assert_eq!(simulate_load([(0.78, 8, 5000), (0.7, 8, 2500)]), [2, 1]);
     }
 
     #[test]
     fn one_saturated_thread_activates_all_others() {
-        assert_eq!(simulate_load([(0.1, 8, 500), (1.0, 1, 1000)]), [1, 8]);
+        assert_eq!(simulate_load([(0.1, 8, 2500), (1.0, 1, 1000)]), [1, 8]);
     }
 
     #[test]
-    fn connections_are_spread_evenly_over_the_active_threads() {
-        let scaler = ThreadScaler::new(8, Instant::now());
-        for active_count in 1..=8 {
-            scaler.active_count.store(active_count, Relaxed);
-            let mut counts = vec![0usize; active_count];
-            (1..=64).for_each(|id| counts[scaler.choose_thread(id)] += 1);
-            assert!(
-                counts
-                    .iter()
-                    .all(|count| count.abs_diff(64 / active_count) <= 2),
-                "{counts:?}"
-            );
-        }
+    fn threads_stay_active_between_frequent_bursts() {
+        let (calm, burst) = ((0.5, 8, 1000), (3.0, 8, 300));
+        let counts = simulate_load([calm, calm, calm, burst, calm, burst, calm]);
+        assert!(
+            counts[2] == 1 && counts[3..].iter().all(|&count| count >= 4),
+            "{counts:?}"
+        );
     }
 }
