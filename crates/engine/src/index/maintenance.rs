@@ -21,8 +21,10 @@ use crate::{Database, PendingOutcomes, Table, View, WriteRequest};
 const MAX_STEP_READ_BYTES: usize = 4 << 20;
 /// A step of a sweep that finds few stale entries passes this many times the rows of a step.
 const MAX_STEP_BATCH_COUNT: usize = 8;
-/// This many steps can wait for their commits at once. That bounds the replay that builds add to a commit's.
+/// This many steps can wait for their commits at once.
 const MAX_PENDING_STEP_COUNT: usize = 8;
+/// The same for one build, which therefore slows down as the latency of commits rises.
+const MAX_PENDING_BUILD_STEP_COUNT: usize = 4;
 /// A sweep reads one in this many of the rows that are not in memory, until one shows a stale entry.
 const COLD_SAMPLE_INTERVAL: usize = 32;
 /// The stage pauses while the store has more than this pressure, so that it slows no commit.
@@ -51,6 +53,7 @@ pub(crate) struct IndexMaintenance {
     pacings: BTreeMap<TableId, Pacing>,
     /// The indexes take turns.
     last_index_id: TableId,
+    was_last_step_sweep: bool,
 }
 
 impl IndexMaintenance {
@@ -84,6 +87,7 @@ impl IndexMaintenance {
         self.pacings.retain(|&id, _| catalog.has_index(id));
         let find_start_key = |index: &'a Index| match self.pacings.get(&index.id) {
             Some(pacing) if pacing.resume_time > now => None,
+            Some(pacing) if pacing.pending.len() >= MAX_PENDING_BUILD_STEP_COUNT => None,
             Some(pacing) if !pacing.pending.is_empty() => pacing.next_build_key.as_deref(),
             _ => index.status.get_next_key(),
         };
@@ -147,7 +151,12 @@ impl Database {
         pacing.next_build_key = step.work.next_key.clone().filter(|_| !is_sweep);
         let outcomes = self.submit(WriteRequest::MaintainIndex(Box::new(step.work)));
         pacing.pending.push_back(outcomes);
+        maintenance.was_last_step_sweep = is_sweep;
         Ok(true)
+    }
+
+    pub(crate) fn was_last_index_step_sweep(&self) -> bool {
+        self.index_maintenance.lock().was_last_step_sweep
     }
 
     /// Returns whether the stage waits for the sequencer, which does not wake it.

@@ -110,6 +110,26 @@ fn large_commit_succeeds_beside_updates_of_an_unrelated_large_row() {
 }
 
 #[test]
+fn large_commit_repeats_its_operations_on_the_rows_that_change_after_its_load() {
+    let primary = Primary::create();
+    let keys = || (0..2000).map(|index| format!("k{index:04}"));
+    let puts = keys().map(|key| format!("PUT t {key} 2 n 1 s {}", "x".repeat(1000)));
+    primary.commit(&format!("COMMIT - {}", Vec::from_iter(puts).join(" ")));
+    let increments = Vec::from_iter(keys().map(|key| format!("INCR t {key} n 1"))).join(" ");
+    let _large = primary.submit_batch(1, &[&increments, "INCR t k0001 n 100"]);
+    primary.run_stages(&[Stage::Sequence]);
+    assert!(primary.run_stages(&[Stage::Load]));
+
+    let _small = primary.submit_batch(2, &["INCR t k0000 n 10"]);
+    primary.run_until_idle();
+
+    let rows = primary.list_rows();
+    let rows = Vec::from_iter(rows.iter().map(|row| row.trim_end_matches([',', 'x'])));
+    assert_eq!(rows[..3], ["k0000=12", "k0001=102", "k0002=2"]);
+    assert_eq!(rows[1999], "k1999=2");
+}
+
+#[test]
 fn large_commit_sees_the_writes_of_its_rows_during_its_load() {
     let other_stages = Vec::from_iter(Stage::ALL.into_iter().filter(|&stage| stage != Stage::Load));
     let put = format!("PUT t hot 1 s {}", "x".repeat(600_000));

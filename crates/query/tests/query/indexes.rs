@@ -175,6 +175,25 @@ fn reads_skip_the_entries_of_blind_changes_and_a_sweep_deletes_them() {
 }
 
 #[test]
+fn build_has_several_steps_in_flight_and_sees_the_commits_between_them() {
+    let primary = create_primary();
+    let puts = Vec::from_iter((0..10).map(|n| format!("PUT t k{n} 1 n {n}")));
+    primary.commit(&format!("COMMIT - {}", puts.join(" ")));
+    execute_alone(&primary, "INDEX.CREATE - t i 1 n");
+    assert!(primary.run_stages(&[Stage::MaintainIndexes]));
+    let _commit = primary.submit("COMMIT - PUT t k0 1 n 20 PUT t k3 1 n 21 DELETE t k5");
+    while primary.run_stages(&[Stage::MaintainIndexes]) {}
+    run_pipeline(&primary);
+    assert_eq!(inspect_index(&primary).0.built_row_count, 8);
+
+    primary.run_until_idle();
+
+    let expected = "k1=1 k2=2 k4=4 k6=6 k7=7 k8=8 k9=9 k0=20 k3=21";
+    assert_eq!(list_indexed_rows(&primary).join(" "), expected);
+    assert_eq!(inspect_index(&primary).1, 9);
+}
+
+#[test]
 fn sweep_keeps_an_entry_that_is_true_again_and_is_not_exact_after_a_later_blind_change() {
     let primary = create_primary();
     primary.commit("INDEX.CREATE - t i 1 n");
