@@ -24,6 +24,9 @@ use crate::fair_share::UserShare;
 const BLOCKING_THREAD_COUNT: usize = 32;
 /// Hundreds of these threads can be runnable, and must not take the cores from the I/O threads.
 const BLOCKING_THREAD_NICENESS: i32 = 10;
+/// Every second poll goes to the tasks that other threads have woken or moved, if there are any. With
+/// the default of 31, those starve on a busy thread.
+const GLOBAL_QUEUE_INTERVAL: u32 = 2;
 
 type Connection = Pin<Box<dyn Future<Output = ()> + Send>>;
 
@@ -117,6 +120,7 @@ impl IoThreads {
         for index in 0..thread_count {
             let runtime = Builder::new_current_thread()
                 .enable_all()
+                .global_queue_interval(GLOBAL_QUEUE_INTERVAL)
                 .max_blocking_threads(
                     max_blocking_thread_count.min(thread_count * BLOCKING_THREAD_COUNT),
                 )
