@@ -5,13 +5,10 @@ usage: DISTURBANCE=NAME GENERATOR=benchmarks/disturb-ledger.py benchmarks/ledger
   large-commits  one commit of 30,000 INCRs on rows of 100 bytes every 0.3 s
   index-build    two indexes on the shipments from the start, and the build of a third after 3 s
   reconnect      closes all other connections after 3 s, and reports when as many have sent a command
-With WAYBILL_TLS_CA, it connects with TLS.
 """
 
 import os
 import re
-import socket
-import ssl
 import statistics
 import subprocess
 import sys
@@ -20,23 +17,16 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from node_counters import encode_command, open_connection
+
 DELAY_SECONDS = 3
 LARGE_COMMIT_ROW_COUNT = 30_000
 LARGE_COMMIT_INTERVAL_SECONDS = 0.3
 
 
-def encode_command(command: str) -> bytes:
-    words = command.split()
-    return (f"*{len(words)}\r\n" + "".join(f"${len(w)}\r\n{w}\r\n" for w in words)).encode()
-
-
 class Connection:
     def __init__(self) -> None:
-        host, port = os.environ["WAYBILL_ADDRESS"].rsplit(":", 1)
-        self.socket = socket.create_connection((host, int(port)))
-        if ca_path := os.environ.get("WAYBILL_TLS_CA"):
-            context = ssl.create_default_context(cafile=ca_path)
-            self.socket = context.wrap_socket(self.socket, server_hostname=host)
+        self.socket = open_connection(os.environ["WAYBILL_ADDRESS"])
         self.reader = self.socket.makefile("rb")
 
     def read_reply(self) -> str:

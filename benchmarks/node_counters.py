@@ -31,12 +31,15 @@ def create_tls_context() -> ssl.SSLContext | None:
     return ssl.create_default_context(cafile=ca_file) if ca_file else None
 
 
-def read_info(address: str) -> dict[str, str]:
+def open_connection(address: str, timeout_s: float | None = None) -> socket.socket:
     host, port = address.rsplit(":", 1)
-    connection = socket.create_connection((host, int(port)), INFO_TIMEOUT_S)
-    if tls_context := create_tls_context():
-        connection = tls_context.wrap_socket(connection, server_hostname=host)
-    with connection:
+    connection = socket.create_connection((host, int(port)), timeout_s)
+    tls_context = create_tls_context()
+    return tls_context.wrap_socket(connection, server_hostname=host) if tls_context else connection
+
+
+def read_info(address: str) -> dict[str, str]:
+    with open_connection(address, INFO_TIMEOUT_S) as connection:
         stream = connection.makefile("rb")
         if password := os.environ.get("WAYBILL_PASSWORD"):
             connection.sendall(encode_command(f"AUTH {password}"))
