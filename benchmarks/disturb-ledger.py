@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """Runs measure-costs.py beside a second client of the primary, which starts with the measurement.
 
-usage: DISTURBANCE=NAME GENERATOR=benchmarks/disturb-ledger.py benchmarks/ledger-load.sh [OPTION ...]
+usage: DISTURBANCE=NAME GENERATOR=benchmarks/disturb-ledger.py benchmarks/ledger-load.sh [OPTION...]
   large-commits  one commit of 30,000 INCRs on rows of 100 bytes every 0.3 s
   index-build    two indexes on the shipments from the start, and the build of a third after 3 s
-  reconnect      closes all other connections after 3 s, and reports when as many have sent a command
+  reconnect      closes all other connections after 3 s, and reports when as many are in use
 """
 
 import os
