@@ -37,7 +37,7 @@ impl Database {
     /// Must follow each new waiter and each batch from upstream.
     pub(crate) fn request_sync_if_awaited(&self) {
         let queue = self.pipeline.appended.lock();
-        let is_awaited = queue.batches.first().is_some_and(|first| {
+        let is_awaited = queue.get_batches().first().is_some_and(|first| {
             let first_awaited = queue
                 .awaited_lsns
                 .range(first.get_previous().lsn + 1..)
