@@ -88,7 +88,8 @@ fn clients_and_a_lagging_follower_complete_with_full_queues() {
                 .map(|client| client.join().unwrap())
                 .sum()
         });
-        let last_lsn = primary.database.get_applied_lsn();
+        let last_lsn = primary.database.get_acknowledged_lsn();
+        block_on(primary.database.wait_for_applied_lsn(last_lsn));
         replicate_log(&primary.database, &follower, last_lsn);
         block_on(
             follower
