@@ -18,7 +18,7 @@ mod values;
 
 use std::path::Path;
 
-pub use export::{ExportOptions, ExportReport, export_tables};
+pub use export::{ExportOptions, ExportReport, export_tables, read_next_page};
 pub use import::{IfExists, ImportOptions, ImportReport, import_files};
 pub use notation::{write_json_string, write_json_text};
 pub use overload::ignore_memory_refusal;

@@ -208,7 +208,23 @@ fn write_file(
     }
 }
 
-/// Returns the number of rows. Each page's limit follows from the size of the previous rows.
+/// Returns the next page, and sets the limit of the following one from the size of its rows.
+pub async fn read_next_page(pages: &mut PagedScan<'_>) -> Result<Option<RowPage>> {
+    loop {
+        let Some(page) = ignore_memory_refusal(pages.next_encoded_page().await)? else {
+            continue;
+        };
+        if let Some(page) = &page {
+            pages.set_limit(
+                (page.get_row_count() * PAGE_BYTES / page.get_length())
+                    .clamp(1, MAX_PAGE_ROW_COUNT),
+            );
+        }
+        return Ok(page);
+    }
+}
+
+/// Returns the number of rows.
 async fn fetch_pages(
     mut pages: PagedScan<'_>,
     encode_page: impl FnOnce(RowPage) -> Result<Chunk> + Clone + Send + 'static,
@@ -216,14 +232,8 @@ async fn fetch_pages(
     report_progress: impl Fn(u64),
 ) -> Result<u64> {
     let mut total_row_count = 0;
-    loop {
-        let page = match ignore_memory_refusal(pages.next_encoded_page().await)? {
-            Some(Some(page)) => page,
-            Some(None) => break,
-            None => continue,
-        };
+    while let Some(page) = read_next_page(&mut pages).await? {
         let row_count = page.get_row_count();
-        pages.set_limit((row_count * PAGE_BYTES / page.get_length()).clamp(1, MAX_PAGE_ROW_COUNT));
         total_row_count += row_count as u64;
         report_progress(row_count as u64);
         let (chunk_sender, chunk) = oneshot::channel();

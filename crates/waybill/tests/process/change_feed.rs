@@ -862,3 +862,73 @@ async fn filter_completes_a_transaction_whose_last_part_has_no_selected_change()
         (commit_lsn, true, 0)
     );
 }
+
+#[test]
+fn tail_with_snapshot_continues_its_rows_without_a_gap_or_a_repeat() {
+    let primary = Node::create_primary("");
+    let mut client = primary.connect();
+    client.execute_for_number("TABLE.CREATE empty flag BOOL");
+    client.put_rows("row/", 3000);
+    client.execute_for_number("COMMIT - PUT t counter 1 n 0");
+    let arguments = format!(
+        "tail --snapshot --table t,empty --address {}",
+        primary.address
+    );
+    let mut tail = Process::spawn(build_command(&arguments).stdout(Stdio::piped())).unwrap();
+    let mut lines = BufReader::new(tail.take_stdout().unwrap()).lines();
+    let (mut counts, mut row_count, mut cursor) = (Vec::new(), 0, String::new());
+    let mut starts = Vec::new();
+    // The rows exceed the pipe, so these commits overlap the snapshot.
+    for index in 1.. {
+        (index % 10 == 1 && index < 3000)
+            .then(|| client.execute_for_number("COMMIT - INCR t counter n 1"));
+        let line: serde_json::Value =
+            serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
+        assert_eq!(line["cursor"].is_null(), index < 3003, "{line}");
+        assert_eq!(line["is_complete"], index >= 3003, "{line}");
+        match (line["change"].as_str().unwrap(), line["key"].as_str()) {
+            ("snapshot", _) => starts.push(format!("{} {}", line["table"], line["columns"])),
+            (_, Some("counter")) => counts.push(line["columns"]["n"].as_u64().unwrap()),
+            _ => row_count += 1,
+        }
+        if index == 3003 {
+            cursor = line["cursor"].as_str().unwrap().into();
+        }
+        if counts.last() == Some(&300) {
+            break;
+        }
+    }
+    assert_eq!(
+        starts,
+        [
+            r#""empty" {"flag":"BOOL"}"#,
+            r#""t" {"n":"INT","s":"TEXT"}"#
+        ]
+    );
+    assert_eq!(
+        (row_count, &counts),
+        (3000, &Vec::from_iter(counts[0]..=300))
+    );
+    let run_tail = |options: &str| {
+        run_command(&mut build_command(&format!(
+            "tail --once --address {} {options}",
+            primary.address
+        )))
+    };
+    let resumed = run_tail(&format!("--table t --after {cursor}")).expect_status(0);
+    assert_eq!(resumed.parse_json_lines().len(), counts.len() - 1);
+
+    let lines = run_tail("--snapshot --table t --prefix absent")
+        .expect_status(0)
+        .parse_json_lines();
+    assert!(
+        matches!(&lines[..], [line] if line["is_complete"] == true),
+        "{lines:?}"
+    );
+    assert_eq!(
+        run_tail("--snapshot --table t,unknown")
+            .expect_status(1)
+            .stdout,
+        ""
+    );
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 
 use anyhow::{Context, Result};
-use waybill_client::{Change, ColumnType, FeedTransaction, Row};
+use waybill_client::{Change, ColumnType, FeedTransaction, Row, RowRef, TableDefinition};
 use waybill_transfer::{FieldValue, write_json_string, write_json_text};
 
 use super::cursor::{Cursor, SelectionId};
@@ -152,6 +152,46 @@ impl<'a, W: Write> LineWriter<'a, W> {
     }
 }
 
+fn begin_snapshot_line<'a>(
+    output: &'a mut Vec<u8>,
+    lsn: u64,
+    table: &str,
+) -> io::Result<Members<'a>> {
+    write!(output, r#"{{"lsn":{lsn},"time":null,"id":null"#)?;
+    let mut members = Members(output);
+    write_json_string(members.begin_member("table"), table);
+    Ok(members)
+}
+
+/// Appends the line that precedes the rows of `table` at `lsn`, up to its cursor.
+pub fn append_snapshot_start(
+    output: &mut Vec<u8>,
+    lsn: u64,
+    table: &TableDefinition,
+) -> Result<()> {
+    let mut members = begin_snapshot_line(output, lsn, &table.name)?;
+    members
+        .add_text("change", "snapshot")
+        .add_column_types(table)
+        .map(drop)
+}
+
+/// Appends the line of a row of `table` at `lsn`, up to its cursor.
+pub fn append_snapshot_row(
+    output: &mut Vec<u8>,
+    lsn: u64,
+    table: &TableDefinition,
+    row: &RowRef<'_>,
+) -> Result<()> {
+    let values = row.columns.iter().map(|&(name, value)| (name, Some(value)));
+    begin_snapshot_line(output, lsn, &table.name)?
+        .add_text("change", "put")
+        .add_key("key", row.key)
+        .add_integer("version", Some(row.version))
+        .add_values(values, &table.columns)
+        .map(drop)
+}
+
 /// Appends to an open JSON object that has at least one member.
 struct Members<'a>(&'a mut Vec<u8>);
 
@@ -189,14 +229,10 @@ impl Members<'_> {
             Change::CreateTable {
                 table,
                 key_prefix_length,
-            } => {
-                let columns = (table.columns.iter()).map(|(name, column_type)| {
-                    Ok((&**name, FieldValue::Text(column_type.as_str().into())))
-                });
-                self.add_text("change", "create_table")
-                    .add_columns(columns)?
-                    .add_integer("key_prefix_length", *key_prefix_length)
-            }
+            } => self
+                .add_text("change", "create_table")
+                .add_column_types(table)?
+                .add_integer("key_prefix_length", *key_prefix_length),
             Change::AddColumn {
                 column,
                 column_type,
@@ -221,6 +257,13 @@ impl Members<'_> {
             Change::Types { .. } => unreachable!("write_transaction prints no line for it"),
         };
         Ok(())
+    }
+
+    fn add_column_types(&mut self, table: &TableDefinition) -> Result<&mut Self> {
+        let columns = table.columns.iter();
+        self.add_columns(columns.map(|(name, column_type)| {
+            Ok((&**name, FieldValue::Text(column_type.as_str().into())))
+        }))
     }
 
     fn add_row(&mut self, row: &Row, column_types: &ColumnTypes) -> Result<&mut Self> {

@@ -2,6 +2,7 @@
 
 mod cursor;
 mod lines;
+mod snapshot;
 
 use std::io::{self, BufWriter, Write};
 use std::process::ExitCode;
@@ -10,12 +11,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use tokio::sync::{mpsc, oneshot, watch};
-use waybill_client::{ChangeFeed, ErrorCode, FeedPage, Query, Snapshot};
+use waybill_client::{ChangeFeed, Client, ErrorCode, FeedPage, Query, Snapshot};
 use waybill_protocol::split_epoch_id;
 use waybill_transfer::ignore_memory_refusal;
 
 use self::cursor::{Cursor, get_selection_id};
 use self::lines::LineWriter;
+use self::snapshot::print_snapshot;
 use crate::freshness::ReaderOptions;
 use crate::runtime::{StopSignals, run_to_completion};
 
@@ -45,6 +47,9 @@ pub struct Options {
         requires = "tables"
     )]
     prefix: String,
+    /// First print the rows that the tables have now, as one transaction, and then every later change.
+    #[arg(long, requires = "tables", conflicts_with = "after")]
+    snapshot: bool,
     /// Exit after the newest commit instead of waiting for more.
     #[arg(long)]
     once: bool,
@@ -78,13 +83,20 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
     let current_lsn = client.get_session_lsn();
     let snapshot = client.open_snapshot().await?;
     let newest_lsn = snapshot.get_lsn();
-    let table_check = check_tables(&snapshot, &options).await;
+    let result = match options.snapshot {
+        true => start_with_snapshot(&client, &snapshot, &options)
+            .await
+            .map(Some),
+        false => check_tables(&snapshot, &options)
+            .await
+            .map(|()| options.after),
+    };
     // After a failure, the node releases the snapshot at its timeout.
     let _ = snapshot.close().await;
-    table_check?;
+    let after = result?;
 
     // An applied LSN can be that of a frame which follows the newest commit.
-    let start = (options.after).unwrap_or(Cursor::after_transaction(current_lsn.min(newest_lsn)));
+    let start = after.unwrap_or(Cursor::after_transaction(current_lsn.min(newest_lsn)));
     // Waiting for the log to reach the cursor would skip every commit up to it.
     ensure!(
         start.lsn <= client.get_session_lsn(),
@@ -124,7 +136,7 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
             break;
         }
     }
-    if options.after.is_none() {
+    if after.is_none() {
         writeln!(io::stderr(), "started at cursor {start}")?;
     }
     let feed = open_feed(start.get_feed_lsn().to_string());
@@ -157,6 +169,20 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
         Outcome::Stopped => Ok(()),
         Outcome::PagesEnded => fetcher.await?,
     }
+}
+
+/// Prints the rows of `snapshot`, and returns the cursor after them.
+async fn start_with_snapshot(
+    client: &Client,
+    snapshot: &Snapshot,
+    options: &Options,
+) -> Result<Cursor> {
+    let mut probe = client.open_feed(snapshot.get_lsn());
+    probe.resolve_epoch().await?;
+    let end = Cursor::after_transaction(snapshot.get_lsn()).with_epoch(get_epoch_id(&probe));
+    print_snapshot(snapshot, &options.tables, &options.prefix, end)
+        .await
+        .map(|()| end)
 }
 
 /// Warns of each selected table that does not exist. With `--once`, fails if it never has.
