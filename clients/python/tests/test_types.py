@@ -97,3 +97,12 @@ def test_commit_returns_typed_values_also_for_a_repeated_id(client, invoices):
     assert result == (client.session_lsn, (None, Decimal("0.3"), TIME, None, False))
     assert client.commit_many([transaction])[0] > result.lsn
     assert client.commit_returning(transaction, invoices.name) == result
+
+
+def test_expiry_by_column_counts_the_deleted_rows(client, invoices):
+    transaction = Transaction().put(invoices, "undated", Invoice("a", Decimal(0)))
+    for day in range(600):
+        transaction.put(invoices, f"{day}", Invoice("a", Decimal(0), due=TIME + timedelta(day)))
+    client.commit(transaction)
+    assert client.expire_rows_by_column(invoices, "due", TIME + timedelta(500)) == 500
+    assert client.count(Find(invoices)) == 101

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::{Client, ColumnType, Command, Error, LogMode, Lsn, Result, Value};
+use bytes::Bytes;
+
+use crate::{Client, ColumnType, ColumnValue, Command, Error, LogMode, Lsn, Result, Value};
 
 pub(crate) fn parse_column_type(keyword: &[u8]) -> Result<ColumnType> {
     ColumnType::parse(keyword)
@@ -166,6 +168,35 @@ impl Client {
     /// Deletes the rows of `table` whose version is below `lsn`.
     pub async fn expire_rows_before(&self, table: &str, lsn: Lsn) -> Result<Lsn> {
         self.execute_expiry(table, "BEFORE", &lsn.to_string()).await
+    }
+
+    /// Deletes the rows of `table` whose `column` is below `before`, in many commits. Returns their number,
+    /// without those of an attempt that was interrupted. After an error, some may be deleted.
+    pub async fn expire_rows_by_column(
+        &self,
+        table: &str,
+        column: &str,
+        before: ColumnValue<'_>,
+    ) -> Result<u64> {
+        let timeout = self.get_router().get_options().request_timeout / 4;
+        let (mut row_count, mut cursor) = (0, None::<Bytes>);
+        loop {
+            let mut arguments = Command::default();
+            arguments.add(table).add("COLUMN").add(column).add("BEFORE");
+            before.with_text(|text| _ = arguments.add(text));
+            arguments
+                .add("TIMEOUT")
+                .add_integer(timeout.min(Duration::from_secs(1)).as_millis());
+            cursor.inspect(|cursor| _ = arguments.add("CURSOR").add(cursor));
+            let reply = self
+                .fetch_commit_reply("TABLE.EXPIRE", None, &arguments)
+                .await?;
+            row_count += reply.get::<i64>(0)?.unsigned_abs();
+            cursor = reply.values.get(1).cloned().flatten();
+            if cursor.is_none() {
+                return Ok(row_count);
+            }
+        }
     }
 
     async fn execute_expiry(&self, table: &str, keyword: &str, bound: &str) -> Result<Lsn> {

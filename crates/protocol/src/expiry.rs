@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Arguments, Error, Quoted, parse_duration};
+use crate::{Arguments, Error, Quoted, SchemaAction, parse_duration};
 
 /// Selects the rows that `TABLE.EXPIRE` deletes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,13 +13,49 @@ pub enum ExpiryBound {
     BeforeLsn(u64),
 }
 
+/// The arguments of `TABLE.EXPIRE ... COLUMN`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ColumnExpiry {
+    /// The name of the column.
+    pub column: Vec<u8>,
+    /// The rows with a lower value are deleted.
+    pub before: Vec<u8>,
+    /// Where an earlier command has stopped.
+    pub cursor: Option<Vec<u8>>,
+    /// The time after which the command starts no further step.
+    pub timeout: Option<Duration>,
+}
+
 impl Arguments<'_> {
-    pub(crate) fn take_expiry_bound(&mut self) -> Result<ExpiryBound, Error> {
-        let keyword = self.take_keyword("AGE duration or BEFORE lsn")?;
-        match keyword.as_bytes() {
-            b"AGE" => self.take_duration("AGE").map(ExpiryBound::Age),
-            b"BEFORE" => self.take_number("BEFORE").map(ExpiryBound::BeforeLsn),
-            _ => Err(keyword.reject("AGE or BEFORE after the id and the table")),
+    pub(crate) fn take_expiry(&mut self) -> Result<SchemaAction, Error> {
+        let keyword = self.take_keyword("AGE duration, BEFORE lsn or COLUMN column")?;
+        let bound = match keyword.as_bytes() {
+            b"AGE" => ExpiryBound::Age(self.take_duration("AGE")?),
+            b"BEFORE" => ExpiryBound::BeforeLsn(self.take_number("BEFORE")?),
+            b"COLUMN" => return self.take_column_expiry().map(SchemaAction::ExpireByColumn),
+            _ => return Err(keyword.reject("AGE, BEFORE or COLUMN after the id and the table")),
+        };
+        Ok(SchemaAction::ExpireRows(bound))
+    }
+
+    fn take_column_expiry(&mut self) -> Result<ColumnExpiry, Error> {
+        let column = self.take_name("column")?.into();
+        self.expect_keyword("BEFORE")?;
+        let before = self.take_key("BEFORE")?.into();
+        let (mut cursor, mut timeout) = (None, None);
+        loop {
+            if self.take_if_keyword("CURSOR") {
+                cursor = Some(self.take_bytes("CURSOR")?.into());
+            } else if self.take_if_keyword("TIMEOUT") {
+                timeout = Some(Duration::from_millis(self.take_number("TIMEOUT")?));
+            } else {
+                return Ok(ColumnExpiry {
+                    column,
+                    before,
+                    cursor,
+                    timeout,
+                });
+            }
         }
     }
 

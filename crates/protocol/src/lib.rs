@@ -25,7 +25,7 @@ pub use backup_status::BackupStatus;
 pub use command::{Command, CommandKind, Credentials, Hello};
 pub use duration::parse_duration;
 pub use error::{Error, ErrorCode, Quoted};
-pub use expiry::ExpiryBound;
+pub use expiry::{ColumnExpiry, ExpiryBound};
 pub use feed::{EpochSuffix, FeedCursor, FeedFilter, FeedRequest, split_epoch_id};
 pub use find::Find;
 pub use index::IndexDefinition;

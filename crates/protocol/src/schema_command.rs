@@ -3,7 +3,8 @@
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Arguments, Column, CommandKind, Error, ExpiryBound, IndexDefinition, LogMode, TableDefinition,
+    Arguments, Column, ColumnExpiry, CommandKind, Error, ExpiryBound, IndexDefinition, LogMode,
+    TableDefinition,
 };
 
 /// Precedes the version in the `CONFLICT` of a command whose `VERSION` is outdated.
@@ -32,11 +33,16 @@ pub struct SchemaCommand {
 pub enum SchemaAction {
     CreateTable(TableDefinition),
     AddColumn(Column),
-    RenameColumn { column: Vec<u8>, new_name: String },
+    RenameColumn {
+        column: Vec<u8>,
+        new_name: String,
+    },
     DropColumn(Vec<u8>),
     SetLogMode(LogMode),
     DropTable,
     ExpireRows(ExpiryBound),
+    /// The server runs this as a series of commits.
+    ExpireByColumn(ColumnExpiry),
     CreateIndex(IndexDefinition),
     DropIndex(Vec<u8>),
 }
@@ -158,7 +164,7 @@ impl Arguments<'_> {
             ),
             b"TABLE.SETLOG" => SchemaAction::SetLogMode(self.take_log_mode()?),
             b"TABLE.DROP" => SchemaAction::DropTable,
-            b"TABLE.EXPIRE" => SchemaAction::ExpireRows(self.take_expiry_bound()?),
+            b"TABLE.EXPIRE" => self.take_expiry()?,
             b"INDEX.CREATE" => SchemaAction::CreateIndex(self.take_index_definition()?),
             b"INDEX.DROP" => SchemaAction::DropIndex(
                 self.take_bytes("index; INDEX.DROP takes an id, or -, a table and an index")?

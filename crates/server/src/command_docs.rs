@@ -34,7 +34,7 @@ const COMMANDS: &[(&str, &str)] = &[
     ),
     (
         "table.expire",
-        "id [AFTER lsn] table AGE duration | BEFORE lsn: deletes the old rows of a table",
+        "id [AFTER lsn] table AGE duration | BEFORE lsn | COLUMN column BEFORE time: deletes the old rows of a table",
     ),
     (
         "table.list",

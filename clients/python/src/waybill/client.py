@@ -5,7 +5,7 @@ from __future__ import annotations
 import copy
 import itertools
 from collections.abc import Iterable, Sequence
-from datetime import timedelta
+from datetime import datetime, timedelta
 from typing import Any, Literal
 
 from waybill.commits import Committer, ReturningLsn, check_commit_ids, create_unsent_error
@@ -181,6 +181,29 @@ class Client:
         """Deletes the rows of `table` whose version is below `lsn`."""
         arguments = [table.encoded_name, b"BEFORE", b"%d" % lsn]
         return self._session.execute_commit(b"TABLE.EXPIRE", None, arguments)
+
+    def expire_rows_by_column(self, table: Table[Any], column: str, before: datetime | int) -> int:
+        """Deletes the rows whose `column` is below `before`, in many commits.
+
+        Returns their number, without those of an attempt that was interrupted. After an error, some
+        may be deleted.
+        """
+        _, name, value = table.encode_columns([(column, before)])
+        timeout = min(1, self._session.router.monitor.options.request_timeout / 4)
+        arguments = [table.encoded_name, b"COLUMN", name, b"BEFORE", value]
+        arguments += (b"TIMEOUT", b"%d" % (timeout * 1000))
+        row_count = 0
+        options: list[bytes] = []
+        while True:
+            [result] = self._session.execute_commits(b"TABLE.EXPIRE", [(None, arguments + options)])
+            if isinstance(result, WaybillError):
+                raise result
+            assert isinstance(result, ReturningLsn)
+            count, cursor = result.texts
+            row_count += int(count or 0)
+            if cursor is None:
+                return row_count
+            options = [b"CURSOR", cursor]
 
     def create_user(self, user: str) -> str:
         """Creates a user without grants, and returns its secret, which is its password."""

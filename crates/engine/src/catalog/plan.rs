@@ -67,13 +67,16 @@ impl Catalog {
             ),
             SchemaAction::DropTable => (SchemaChange::DropTable(table.id), table.schema_version),
             SchemaAction::ExpireRows(_) => unreachable!("the sequencer plans an expiry"),
+            SchemaAction::ExpireByColumn(_) => {
+                return Err(Error::invalid("an expiry by a column is not one commit"));
+            }
         };
         check_version(command, version)?;
         Ok(SchemaPlan::Change(change))
     }
 
     /// Returns the table of a `TABLE.EXPIRE`.
-    pub(crate) fn find_expiring_table(&self, command: &SchemaCommand) -> Result<&Table, Error> {
+    pub fn find_expiring_table(&self, command: &SchemaCommand) -> Result<&Table, Error> {
         let table = self.find_table(&command.table)?;
         check_version(command, table.created_lsn).map(|()| table)
     }

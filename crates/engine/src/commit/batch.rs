@@ -22,6 +22,7 @@ use crate::catalog::Catalog;
 use crate::commit_ids::{ID_TABLE, IdKey, get_conflict_key, get_id_key};
 use crate::disk_space::ReserveAccess;
 use crate::format::payload::FENCED_FINGERPRINT;
+use crate::format::returned_values::append_returned_value;
 
 /// A commit with at most this many rows finds repeated keys by linear search.
 const LINEAR_SEARCH_ROW_COUNT: usize = 16;
@@ -96,6 +97,8 @@ pub(super) enum CommitBody {
     Resolve,
     Schema(Box<SchemaCommand>),
     User(Box<UserRequest>),
+    /// Changes nothing, and stores these encoded values with its id.
+    Result(Box<[u8]>),
 }
 
 #[derive(Debug)]
@@ -260,6 +263,18 @@ impl CommitBatch {
     pub fn add_user_command(&mut self, request: UserRequest) {
         let command = request.command.clone();
         let body = Ok(CommitBody::User(request.into()));
+        self.push_commit(command.id.as_deref(), command.fingerprint, body);
+        self.set_after_lsn(command.after_lsn);
+    }
+
+    /// Adds the last commit of a command that consists of several. It returns `values`, also to a resend.
+    /// With an error instead, it logs nothing, and fails unless the command has ended before.
+    pub fn add_result(&mut self, command: &SchemaCommand, values: Result<&[Option<&[u8]>], Error>) {
+        let body = values.map(|values| {
+            let mut encoded = Vec::new();
+            (values.iter()).for_each(|&value| append_returned_value(&mut encoded, value));
+            CommitBody::Result(encoded.into())
+        });
         self.push_commit(command.id.as_deref(), command.fingerprint, body);
         self.set_after_lsn(command.after_lsn);
     }

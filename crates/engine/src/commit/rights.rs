@@ -73,7 +73,9 @@ impl CommitBatch {
     ) -> Result<(), Error> {
         let transaction = match body {
             CommitBody::Transaction(transaction) => transaction,
-            CommitBody::Resolve => return access.check_any_row(Right::Insert),
+            CommitBody::Resolve | CommitBody::Result(_) => {
+                return access.check_any_row(Right::Insert);
+            }
             CommitBody::Schema(command) => return access.check_schema_command(command),
             CommitBody::User(_) => return Err(access.reject("cannot manage users")),
         };

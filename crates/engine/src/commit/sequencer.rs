@@ -27,6 +27,7 @@ use crate::DatabaseOptions;
 use crate::catalog::Catalog;
 use crate::disk_space::ReserveAccess;
 use crate::format::payload::{CommitHeader, FENCED_FINGERPRINT, Payload, append_commit};
+use crate::format::record::Record;
 use crate::pipeline::MAX_UNREPORTED_DELAY;
 use crate::replay::{CommitTimes, ImportStager, ReplayState};
 
@@ -495,6 +496,11 @@ impl Sequencer {
             }
             CommitBody::Resolve => append_commit(&mut self.builder, header, &[]).1,
             CommitBody::Schema(command) => self.commit_schema_command(input, command, header)?,
+            CommitBody::Result(values) => {
+                let mut records = Vec::new();
+                (header.id).inspect(|_| Record::ReturnedValues(values).encode(&mut records));
+                append_commit(&mut self.builder, header, &records).1
+            }
             CommitBody::User(request) => {
                 if let Some(lsn) = self.catalog.get_users().find_repetition(&request.command)? {
                     return Ok(Outcome::Committed(lsn));
@@ -504,6 +510,7 @@ impl Sequencer {
         };
         let values = match body {
             CommitBody::Transaction(_) => self.executor.get_returned_values(),
+            CommitBody::Result(values) => values,
             _ => &[],
         };
         if let Some(CommitId {

@@ -6,6 +6,7 @@
 
 mod authentication;
 mod cluster;
+mod column_expiry;
 mod compatibility;
 mod configuration;
 mod discovery;

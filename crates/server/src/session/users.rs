@@ -1,14 +1,9 @@
 //! The commands that manage users.
 
-use std::io;
-
-use waybill_engine::{CommitBatch, Outcome, User, UserRequest, WriteRequest};
+use waybill_engine::{Outcome, User, UserRequest};
 use waybill_protocol::{Error, ErrorCode, ReplyWriter, UserAction, UserCommand};
-use waybill_store::IoMode;
 
 use super::{Failure, Session};
-use crate::counters::WriteGuard;
-use crate::io_threads::spawn_blocking;
 use crate::user_secrets::{generate_secret, hash_secret};
 
 impl Session<'_> {
@@ -18,32 +13,17 @@ impl Session<'_> {
                            --admin-password-file or WAYBILL_ADMIN_PASSWORD";
             return Err(Error::invalid(message).into());
         }
-        self.wait_for_writes().await?;
         let database = self.context.get_writable()?;
         let secret = generate_secret();
         let secret_digest = hash_secret(secret.as_bytes()).expect("the secret has its form");
         let (name, action) = (command.name.clone(), command.action.clone());
-        let mut batch = CommitBatch::new(self.slot.client.id);
-        batch.add_user_command(UserRequest {
+        let request = UserRequest {
             command: *command,
             secret_digest,
             salt: rand::random(),
-        });
-
-        let (source, _guard) = (database.clone(), WriteGuard::new());
-        let task = spawn_blocking(move || {
-            source
-                .prefetch(&mut batch, IoMode::Blocking)
-                .then_some(batch)
-        });
-        let batch = (self.transport.wait_for(task).await?).map_err(io::Error::from)?;
-        let outcomes = database.submit(WriteRequest::Commits(
-            batch.expect("the prefetch may block"),
-        ));
-        let outcome = self.transport.wait_for(outcomes).await?.swap_remove(0);
-        self.transport.replies.has_unconfirmed_write |=
-            (outcome.as_ref()).is_err_and(|error| error.code == ErrorCode::Unknown);
-        let Outcome::Committed(lsn) = outcome? else {
+        };
+        let outcome = self.execute_batch(move |_, batch| batch.add_user_command(request));
+        let Outcome::Committed(lsn) = outcome.await? else {
             unreachable!("the command is a commit");
         };
         tracing::info!(user = name, ?action, lsn, client = %self.slot.client, "user changed");

@@ -11,6 +11,7 @@ mod change_feed;
 mod cluster_commands;
 mod cold_reads;
 mod column_changes;
+mod column_expiry;
 mod commit_stages;
 mod contention;
 mod data_directory;

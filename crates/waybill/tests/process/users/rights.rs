@@ -21,7 +21,7 @@ enum Need {
     Rows(&'static [&'static str]),
     /// These rights on its rows, and the right to write any row.
     CommittedRows(&'static [&'static str]),
-    /// This right on all of `t`.
+    /// These rights on all of `t`.
     WholeTable(&'static str),
     /// This right on all tables.
     AllTables(&'static str),
@@ -107,6 +107,10 @@ const REQUESTS: &[(&str, Need)] = &[
     ("TABLE.DROPCOLUMN - t absent", WholeTable("MANAGE")),
     ("TABLE.DROP - VERSION 0 t", WholeTable("MANAGE")),
     ("TABLE.EXPIRE - t BEFORE 1", WholeTable("MANAGE")),
+    (
+        "TABLE.EXPIRE - t COLUMN n BEFORE 0",
+        WholeTable("READ MANAGE"),
+    ),
     ("INDEX.CREATE - t other 1 absent", WholeTable("MANAGE")),
     ("INDEX.DROP - t absent", WholeTable("MANAGE")),
     ("INDEX.LIST t", Table),
@@ -181,7 +185,7 @@ fn is_allowed(need: Need, rights: &str, scope_index: usize) -> bool {
         Rows(needed) => has_all(needed) && scope_index <= 2,
         CommittedRows([]) => has_all(INSERT) && scope_index <= 3,
         CommittedRows(needed) => has_all(needed) && has_all(INSERT) && scope_index <= 2,
-        WholeTable(right) => has_all(&[right]) && scope_index <= 1,
+        WholeTable(needed) => has_all(&Vec::from_iter(needed.split(' '))) && scope_index <= 1,
         AllTables(right) => has_all(&[right]) && scope_index == 0,
     }
 }
