@@ -14,10 +14,11 @@ use crate::{Database, DiskLevel};
 const AVERAGING_SECONDS: f64 = 3.0;
 /// Below this insert rate, a flush is so rare that it may as well end early.
 const MIN_LIMITED_BYTES_PER_SECOND: f64 = 1e6;
-/// The bulk bytes for each byte of memtable. A flush needs about half, and merges get the rest.
-const BULK_BYTES_PER_INSERTED_BYTE: f64 = 1.2;
+/// Flushes get this multiple of the rate that they need, and so end before the next one is due. Each
+/// running merge adds that rate once, because each level of merges rewrites the flushed bytes once.
+const FLUSH_RATE_FACTOR: f64 = 1.75;
 /// Above this insert rate, a second write of the log costs a sync more than its file system metadata.
-const MAX_ZERO_FILLING_BYTES_PER_SECOND: f64 = 24e6;
+const MAX_ZERO_FILLING_BYTES_PER_SECOND: f64 = 32e6;
 /// From this pressure on, bulk requests no longer take turns. On a saturated device, one request at
 /// a time is too slow even without idle time.
 const UNPACED_PRESSURE: f64 = 0.25;
@@ -104,7 +105,7 @@ impl Database {
         };
         let demand = Demand {
             regular_bytes_per_second: is_limited.then(|| {
-                BULK_BYTES_PER_INSERTED_BYTE * insert_rate
+                self.estimate_table_write_rate(insert_rate)
                     + zero_filling_rate
                     + pacing.paid_merges.lock().bytes_per_second
                     + self.get_scrub_bytes_per_second()
@@ -114,6 +115,12 @@ impl Database {
             pressure: self.store.get_pressure(),
         };
         demand.choose_pace()
+    }
+
+    /// Returns the bytes per second that keep flushes and merges on time.
+    fn estimate_table_write_rate(&self, insert_rate: f64) -> f64 {
+        let factor = FLUSH_RATE_FACTOR + self.store.count_running_merges() as f64;
+        factor * insert_rate * self.store.estimate_flush_ratio()
     }
 
     /// Only a node whose syncs delay replies, and whose disk has room, writes a new segment twice.

@@ -17,7 +17,7 @@ mod split;
 pub(crate) mod tiering;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use waybill_vfs::IoContext;
@@ -41,6 +41,7 @@ pub(crate) struct Compactor {
     /// The largest [`Scheduler::measure_run_backlog`] of any table, as the bits of an `f64`.
     run_backlog: AtomicU64,
     written_bytes: AtomicU64,
+    running_step_count: AtomicUsize,
 }
 
 impl Compactor {
@@ -79,6 +80,7 @@ impl<S> Store<S> {
             if jobs.is_empty() {
                 return Ok(has_worked);
             }
+            (self.compactor.running_step_count).fetch_add(1, Ordering::Relaxed);
             let (mut replacements, mut job_result) = (Vec::new(), Ok(()));
             for job in &jobs {
                 match self.run_job(job) {
@@ -95,6 +97,7 @@ impl<S> Store<S> {
                 .is_err_and(|error| error.is_corruption());
             let damaged_index = is_corrupt.then_some(replacements.len());
             let install_result = self.install_runs(replacements);
+            (self.compactor.running_step_count).fetch_sub(1, Ordering::Relaxed);
             let mut scheduler = self.compactor.scheduler.lock();
             for (index, job) in jobs.iter().enumerate() {
                 scheduler.release_job(job, damaged_index == Some(index));
@@ -117,6 +120,11 @@ impl<S> Store<S> {
         let checkpoint = self.get_checkpoint();
         let runs = checkpoint.tables.values().flat_map(|table| &table.runs);
         runs.map(|run| read_cost::get_surplus_read_bytes(run)).sum()
+    }
+
+    /// Returns the number of calls of [`Self::run_compaction`] that are working on a merge.
+    pub fn count_running_merges(&self) -> usize {
+        self.compactor.running_step_count.load(Ordering::Relaxed)
     }
 
     /// Makes running and later compactions return early, for a shutdown.

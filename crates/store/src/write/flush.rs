@@ -19,6 +19,9 @@ use crate::read::merging_iterator::MergingIterator;
 use crate::run::builder::RunBuilder;
 use crate::{ReadError, Result, SequenceNumber, Store, TableId};
 
+/// The length of a run relative to its memtable, for short incompressible rows.
+const TYPICAL_FLUSH_RATIO: f64 = 0.5;
+
 /// A memtable that still accepts writes, with the slot through which it is read.
 pub(crate) struct OpenMemtable {
     pub writer: MemtableWriter,
@@ -57,6 +60,26 @@ pub(crate) struct QueuedBytes {
     pub staged: u64,
 }
 
+/// The totals of the recent flushes of memtables that no staging has filled.
+#[derive(Default)]
+struct RecentFlushes {
+    memory_bytes: u64,
+    file_bytes: u64,
+}
+
+impl RecentFlushes {
+    /// Halves the weight of the earlier flushes once they exceed `window_bytes` of memory.
+    fn add_flush(&mut self, memory_bytes: u64, file_bytes: u64, window_bytes: u64) {
+        let divisor = if self.memory_bytes > window_bytes {
+            2
+        } else {
+            1
+        };
+        self.memory_bytes = self.memory_bytes / divisor + memory_bytes;
+        self.file_bytes = self.file_bytes / divisor + file_bytes;
+    }
+}
+
 struct TrackedMemtable {
     memtable: Arc<Memtable>,
     is_staged: bool,
@@ -80,6 +103,7 @@ pub(crate) struct FlushQueue {
     /// Includes the slots that are being flushed.
     queued_bytes: Mutex<QueuedBytes>,
     written_bytes: AtomicU64,
+    recent_flushes: Mutex<RecentFlushes>,
 }
 
 impl FlushQueue {
@@ -216,6 +240,15 @@ impl<S> Store<S> {
         queue.freed_inserted_bytes.load(Ordering::Relaxed) + sizes.sum::<u64>()
     }
 
+    /// Returns the bytes that recent flushes have written for each of [`Self::get_inserted_bytes`].
+    pub fn estimate_flush_ratio(&self) -> f64 {
+        // The first flush can be that of a tiny table, so a typical checkpoint counts too.
+        let typical_bytes = self.get_checkpoint_bytes().max(1) as f64 / 4.0;
+        let recent = self.flush_queue.recent_flushes.lock();
+        (recent.file_bytes as f64 + TYPICAL_FLUSH_RATIO * typical_bytes)
+            / (recent.memory_bytes as f64 + typical_bytes)
+    }
+
     /// Returns whether [`Self::run_flush`] works on a checkpoint that lets files be removed.
     pub fn has_pending_deletion(&self) -> bool {
         self.state.lock().has_pending_deletion()
@@ -273,6 +306,11 @@ impl<S> Store<S> {
         self.flush_queue
             .written_bytes
             .fetch_add(written_bytes, Ordering::Relaxed);
+        if let (Layer::Memory(memtable, _), None) = (&layers[0], slot.origin) {
+            let window_bytes = 4 * self.get_checkpoint_bytes();
+            let mut recent_flushes = self.flush_queue.recent_flushes.lock();
+            recent_flushes.add_flush(memtable.get_memory_bytes(), written_bytes, window_bytes);
+        }
         *slot.layer.lock() = Layer::Run(run);
         Ok(())
     }

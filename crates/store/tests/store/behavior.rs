@@ -433,3 +433,19 @@ fn inserted_bytes_include_flushed_rows_and_exclude_imports() {
     assert_eq!(fixture.store.get_statistics().memtable_bytes, 0);
     assert_eq!(fixture.store.get_inserted_bytes(), inserted_bytes);
 }
+
+#[test]
+fn flush_ratio_follows_the_share_of_rows_that_survive() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    let ratios = [5000, 10, 5000].map(|key_count| {
+        for _ in 0..12 {
+            fixture.put_rows((0..5000).map(|index| index % key_count));
+            fixture.complete_checkpoint();
+        }
+        fixture.store.estimate_flush_ratio()
+    });
+    assert!(
+        ratios[0] > 0.3 && ratios[1] < 0.15 && ratios[2] > 0.3,
+        "{ratios:?}"
+    );
+}
