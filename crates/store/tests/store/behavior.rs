@@ -439,7 +439,10 @@ fn flush_ratio_follows_the_share_of_rows_that_survive() {
     let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
     let ratios = [5000, 10, 5000].map(|key_count| {
         for _ in 0..12 {
-            fixture.put_rows((0..5000).map(|index| index % key_count));
+            for index in 0..5000 {
+                let (key, value) = (format_key(index % key_count), generate_value(index));
+                fixture.write_row(TABLE, &key, Some(&value));
+            }
             fixture.complete_checkpoint();
         }
         fixture.store.estimate_flush_ratio()
