@@ -435,20 +435,17 @@ fn inserted_bytes_include_flushed_rows_and_exclude_imports() {
 }
 
 #[test]
-fn flush_ratio_follows_the_share_of_rows_that_survive() {
+fn flush_ratio_follows_the_compression_of_recent_rows() {
     let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
-    let ratios = [5000, 10, 5000].map(|key_count| {
+    let ratios = [5000, 1, 5000].map(|value_count| {
         for _ in 0..12 {
             for index in 0..5000 {
-                let (key, value) = (format_key(index % key_count), generate_value(index));
-                fixture.write_row(TABLE, &key, Some(&value));
+                let value = generate_value(index % value_count);
+                fixture.write_row(TABLE, &format_key(index), Some(&value));
             }
             fixture.complete_checkpoint();
         }
         fixture.store.estimate_flush_ratio()
     });
-    assert!(
-        ratios[0] > 0.3 && ratios[1] < 0.15 && ratios[2] > 0.3,
-        "{ratios:?}"
-    );
+    assert!(ratios[1] < 0.6 * ratios[0].min(ratios[2]), "{ratios:?}");
 }
