@@ -15,6 +15,18 @@ use xxhash_rust::xxh3::xxh3_64;
 /// The magic and the format version of a sealed file.
 const PREAMBLE_BYTES: usize = 12;
 
+/// Reads `contents` as the rest of a delta of the manifest `base`.
+fn read_delta(directory: &Path, base: &[u8], contents: &[u8]) {
+    let disk = create_disk();
+    let mut bytes = [b"WBMDELTA\x01\0\0\0", &base[base.len() - 8..], contents].concat();
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    replace_file(&disk, &directory.join("manifest.base"), base).unwrap();
+    replace_file(&disk, &directory.join("manifest"), &bytes).unwrap();
+    if let Err(error) = read_checkpoint(&disk.to_shared(), directory) {
+        assert!(error.is_corruption(), "{error}");
+    }
+}
+
 fuzz_target!(|input: (u8, &[u8])| {
     let (kept_length, contents) = input;
     let (disk, directory) = (
@@ -25,6 +37,7 @@ fuzz_target!(|input: (u8, &[u8])| {
     let mut bytes = read_checkpoint(&disk.to_shared(), &directory)
         .unwrap()
         .encode();
+    read_delta(&directory, &bytes, contents);
     bytes.truncate(PREAMBLE_BYTES + usize::from(kept_length));
     bytes.extend(contents);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());

@@ -4,9 +4,10 @@ use std::fmt;
 use std::path::Path;
 
 use waybill_sstable::{BlockCache, Sstable};
-use waybill_vfs::{IoContext, SharedFileSystem, StagedFile, StorageError, read_whole_file};
+use waybill_vfs::{IoContext, SharedFileSystem, StagedFile, StorageError};
 
 use crate::Result;
+use crate::manifest::delta::read_manifest;
 use crate::manifest::{FileRecord, MANIFEST_NAME, Manifest, TableRecord};
 use crate::run::directory::format_file_name;
 use crate::state::DurableTables;
@@ -24,6 +25,8 @@ pub struct Checkpoint {
     pub(crate) manifest: Manifest,
     /// The open runs of `manifest`. Empty if the checkpoint was decoded.
     pub(crate) tables: DurableTables,
+    /// Whether it was read from a delta.
+    pub(crate) is_from_delta: bool,
 }
 
 /// A file that a checkpoint needs.
@@ -74,6 +77,7 @@ impl Checkpoint {
             metadata,
             manifest,
             tables,
+            is_from_delta: false,
         }
     }
 
@@ -93,17 +97,18 @@ impl Checkpoint {
 
     /// Verifies and decodes the result of [`Checkpoint::encode`].
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        Self::decode_file(bytes, Path::new(MANIFEST_NAME))
+        let manifest = Manifest::decode(bytes, Path::new(MANIFEST_NAME))?;
+        Ok(Self::from_manifest(manifest, false))
     }
 
-    fn decode_file(bytes: &[u8], path: &Path) -> Result<Self> {
-        let manifest = Manifest::decode(bytes, path)?;
-        Ok(Self {
+    fn from_manifest(manifest: Manifest, is_from_delta: bool) -> Self {
+        Self {
             lsn: manifest.lsn,
             metadata: manifest.metadata.clone(),
             manifest,
             tables: DurableTables::new(),
-        })
+            is_from_delta,
+        }
     }
 }
 
@@ -135,11 +140,8 @@ pub fn create_store(
 
 /// Reads the checkpoint in `directory`. Changes no file. A missing manifest is corruption.
 pub fn read_checkpoint(file_system: &SharedFileSystem, directory: &Path) -> Result<Checkpoint> {
-    let path = directory.join(MANIFEST_NAME);
-    match read_whole_file(&**file_system, &path)? {
-        Some(bytes) => Checkpoint::decode_file(&bytes, &path),
-        None => Err(StorageError::corrupt(&path, 0, "the manifest is missing")),
-    }
+    let (manifest, is_delta) = read_manifest(&**file_system, directory)?;
+    Ok(Checkpoint::from_manifest(manifest, is_delta))
 }
 
 /// Atomically makes `checkpoint` the one that [`read_checkpoint`] returns. Its files must be in
@@ -149,21 +151,21 @@ pub fn install_checkpoint(
     directory: &Path,
     checkpoint: &Checkpoint,
 ) -> Result<()> {
-    stage_manifest(file_system, directory, checkpoint)?.install(&**file_system)
+    stage_manifest(file_system, directory, &checkpoint.encode())?.install(&**file_system)
 }
 
 /// Performs the part of [`install_checkpoint`] that leaves the current manifest in force.
 pub(crate) fn stage_manifest(
     file_system: &SharedFileSystem,
     directory: &Path,
-    checkpoint: &Checkpoint,
+    bytes: &[u8],
 ) -> Result<StagedFile> {
     // The entries of the files must be durable before the entry of a manifest that lists them.
     file_system
         .sync_directory(directory)
         .context("sync", directory)?;
     let path = directory.join(MANIFEST_NAME);
-    StagedFile::write(&**file_system, &path, &checkpoint.encode())
+    StagedFile::write(&**file_system, &path, bytes)
 }
 
 /// Verifies every byte of the file `name` in `directory` against `checkpoint`.

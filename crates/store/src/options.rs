@@ -48,6 +48,8 @@ pub struct StoreOptions {
     pub descriptor_limit: u64,
     /// The total length of the obsolete files that are kept for reuse while the store is busy.
     pub spare_bytes: u64,
+    /// From this many files on, most manifests are stored as their difference from an earlier one.
+    pub min_base_file_count: usize,
     /// The free disk space that compaction leaves to the work that frees space. With 0, it ignores
     /// the free space.
     pub disk_reserve_bytes: u64,
@@ -78,6 +80,7 @@ impl StoreOptions {
             file_bytes: (memory_limit_bytes / 4).min(128 * MIB),
             descriptor_limit: DEFAULT_DESCRIPTOR_LIMIT,
             spare_bytes: memory_limit_bytes.min(4096 * MIB),
+            min_base_file_count: 2048,
             disk_reserve_bytes: 0,
             merge_ratio: 7.5,
             max_run_count: 64,

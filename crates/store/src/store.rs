@@ -17,6 +17,7 @@ use waybill_vfs::{Advice, IoContext, OpenMode, SharedFileSystem, StorageError, o
 use crate::checkpoint::{install_checkpoint, read_checkpoint, stage_manifest};
 use crate::compaction::Compactor;
 use crate::layer::Layer;
+use crate::manifest::delta::{BASE_NAME, ManifestBase};
 use crate::manifest::{MANIFEST_NAME, RunRecord};
 use crate::read::tombstone_spans::SpanQueue;
 use crate::read::view::TableView;
@@ -92,6 +93,10 @@ pub(crate) struct ManifestLock {
     /// Checkpoints whose manifest may be on disk although its write failed. They keep their files
     /// until a later write succeeds.
     uncertain_checkpoints: Vec<Arc<Checkpoint>>,
+    /// The base that this process has written, if the next manifest may be a delta of it.
+    base: Option<ManifestBase>,
+    /// Whether the manifest on disk may be a delta.
+    needs_base: bool,
 }
 
 /// An open store. `S` is the caller's schema, which is published together with each LSN.
@@ -153,6 +158,10 @@ impl<S> Store<S> {
             };
             tables.insert(id, table);
         }
+        let manifest_lock = ManifestLock {
+            needs_base: checkpoint.is_from_delta,
+            ..ManifestLock::default()
+        };
         let row_cache = RowCache::new(cache_bytes, operator);
         let state = State::new(
             Arc::new(Checkpoint {
@@ -181,7 +190,7 @@ impl<S> Store<S> {
                 may_have_merge: compactor.may_have_job.clone(),
             }),
             state: Mutex::new(state),
-            manifest_lock: Mutex::default(),
+            manifest_lock: Mutex::new(manifest_lock),
             flush_queue: FlushQueue::default(),
             stagings: StagingContext::default(),
             compactor,
@@ -327,19 +336,32 @@ impl<S> Store<S> {
         let file = open_durable_file(&**file_system, &path, OpenMode::Read)?;
         file.advise(Advice::DontNeed, 0, 0).context("read", &path)?;
         // A holder of the lock is replacing the manifest.
-        let Some(_lock) = self.manifest_lock.try_lock() else {
+        let Some(mut lock) = self.manifest_lock.try_lock() else {
             return Ok(true);
         };
         let checkpoint = self.get_checkpoint();
         match read_checkpoint(file_system, directory) {
             Ok(stored) if stored.encode() == checkpoint.encode() => Ok(true),
             Err(error) if !error.is_corruption() => Err(error),
-            _ => install_checkpoint(file_system, directory, &checkpoint).map(|()| false),
+            _ => self.rewrite_manifest(&mut lock).map(|()| false),
         }
     }
 
+    /// Writes the durable checkpoint as a whole manifest, and forgets the base, which may be damaged.
+    fn rewrite_manifest(&self, lock: &mut ManifestLock) -> Result<()> {
+        let directory = &self.directory;
+        lock.base = None;
+        install_checkpoint(
+            &directory.file_system,
+            &directory.path,
+            &self.get_checkpoint(),
+        )?;
+        lock.needs_base = false;
+        Ok(())
+    }
+
     /// Fails as corruption if a file of the durable checkpoint was deleted. Reads would not notice,
-    /// because they keep their files open.
+    /// because they keep their files open. A manifest whose base was deleted is written again.
     pub fn verify_files_exist(&self) -> Result<()> {
         let (file_system, path) = (&self.directory.file_system, &self.directory.path);
         let create_error = |path: &Path| StorageError::corrupt(path, 0, "the file is missing");
@@ -350,6 +372,13 @@ impl<S> Store<S> {
             .context("access", &manifest_path)?
         {
             return Err(create_error(&manifest_path));
+        }
+        let base_path = path.join(BASE_NAME);
+        if let Some(mut lock) = self.manifest_lock.try_lock()
+            && (lock.needs_base || lock.base.is_some())
+            && !(file_system.exists(&base_path)).context("access", &base_path)?
+        {
+            self.rewrite_manifest(&mut lock)?;
         }
         let checkpoint = self.get_checkpoint();
         let names = file_system.list_directory(path).context("list", path)?;
@@ -447,11 +476,25 @@ impl<S> Store<S> {
         let directory = &self.directory;
         let next_number = directory.get_next_number();
         let checkpoint = Arc::new(Checkpoint::new(lsn, metadata, next_number, tables));
+        let (file_system, path) = (&directory.file_system, &directory.path);
+        let min_file_count = self.options.min_base_file_count;
+        let delta = (lock.base.as_ref())
+            .and_then(|base| base.encode_delta(&checkpoint.manifest, min_file_count / 2));
+        let is_whole = delta.is_none();
+        let bytes = delta.unwrap_or_else(|| checkpoint.encode());
         // An error here, as from a full disk, releases the new files at once.
-        let manifest = stage_manifest(&directory.file_system, &directory.path, &checkpoint)?;
+        let manifest = stage_manifest(file_system, path, &bytes)?;
         lock.uncertain_checkpoints.push(checkpoint.clone());
-        manifest.install(&*directory.file_system)?;
+        lock.needs_base |= !is_whole;
+        manifest.install(&**file_system)?;
         lock.uncertain_checkpoints.clear();
+        if is_whole {
+            lock.needs_base = false;
+            // The checkpoint is durable, and a failure only makes the next manifest a whole one too.
+            lock.base = (checkpoint.manifest.iter_files().count() >= min_file_count)
+                .then(|| ManifestBase::write(&**file_system, path, &checkpoint.manifest, &bytes))
+                .and_then(Result::ok);
+        }
         Ok(checkpoint)
     }
 

@@ -191,7 +191,7 @@ fn main() -> Result {
             Ok(())
         },
     )?;
-    measure_time("checkpoint of one row", 10, |index| {
+    let mut checkpoint_row = |index| {
         let lsn = last_lsn + 1 + index;
         writer.write_rows(&[RowWrite {
             table: TABLE,
@@ -201,7 +201,16 @@ fn main() -> Result {
             commit_lsn: lsn,
         }]);
         take_checkpoint(&store, &mut writer, lsn)
+    };
+    measure_time(
+        "first checkpoint, of the whole manifest",
+        1,
+        &mut checkpoint_row,
+    )?;
+    measure_time("checkpoint of one row", 10, |index| {
+        checkpoint_row(index + 1)
     })?;
+    print_size(&store, &arguments.directory)?;
     measure_time("check that the files exist", 3, |_| {
         Ok(store.verify_files_exist()?)
     })?;

@@ -1,5 +1,6 @@
 //! The stored form of a checkpoint: a sealed file with a postcard-encoded [`Manifest`].
 
+pub(crate) mod delta;
 mod version_1;
 
 use std::collections::BTreeMap;

@@ -7,6 +7,7 @@ mod expiry;
 mod faults;
 mod fixture;
 mod low_disk;
+mod manifest_deltas;
 mod model;
 mod operand_model;
 mod parallel_inserts;

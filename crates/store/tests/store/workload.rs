@@ -162,6 +162,7 @@ impl Workload {
             min_queued_row_count: [1, 8, usize::MAX][seed as usize % 3],
             merge_thread_count: 1,
             spare_bytes: [0, 64 << 10][seed as usize % 2],
+            min_base_file_count: [2048, 4][(seed + seed / 6) as usize % 2],
             // With the maximum, the disk always counts as low.
             disk_reserve_bytes: [0, u64::MAX][seed as usize / 14 % 2],
             memory_limit_bytes: *[0, 1 << 20].choose(&mut random).unwrap(),
