@@ -44,18 +44,24 @@ The bytes are firm, and the latencies are not. The switches are in "Add switches
 The old rule left the disk idle for as long as each request took. So one flush took half of the device, and five saturated it, although the load needs 8% of it at 40,000/s.
 Each of a commit's ten serial requests then queued behind up to five bulk requests.
 
-Bulk requests now get 1.2 times the rate at which commits fill the memtables. A flush is about 0.6 of its memtable, so it ends in half of the interval, and merges get the rest.
-The existing measures of backlog raise the rate, so a load whose flushes or merges need more only loses evenness.
+The first version gave bulk requests 1.2 times the rate at which commits fill the memtables, and all runs above have it. The existing measures of backlog raise the rate, so a load that needs more only loses evenness.
+**Wrong guess:** that a flush is 0.6 of its memtable. It is 0.42 here, less for text and nearly 1 for long random rows. And merges of garbage or of long runs hardly count as backlog, so nothing would have raised the rate for them.
+The node now measures that ratio. Flushes get 1.75 times what they need, and each running merge adds that need once.
 
 - **Imports do not count.** The prototype followed the log's rate, and so flushed fastest while an import's log was also being written five times.
 - **Cold scans do.** Their surplus reads raise the rate as much as they pay for merges. Otherwise a follower with few commits would merge at 20 MB/s while its reads wait.
 - **Rejected: subtracting an import's log rate** ("Add a switch that lowers the bulk rate by an import's log rate"). In two runs each, the p99 during the import was 15 to 19 ms with it, and 14 to 25 without. The postponed flush then ran faster.
 
+### Reads of the log
+
+The scrub of the log, and a follower that is behind, read 4 MiB at a time and took no turns. [Requests of that size](disk-scheduling.md#what-the-disk-really-is) delay a sync ten times as long as those of 256 KiB.
+No short run shows it, because the scrub's first pass meets an empty log and its second begins after ten minutes. Both now read 256 KiB, and the scrub takes turns. The gain was not measured.
+
 ### Zero-filling
 
 `fallocate` cannot replace it here. `FALLOC_FL_ZERO_RANGE` leaves unwritten extents too, and `FALLOC_FL_WRITE_ZEROES` needs a device with `write_zeroes_max_bytes` above 0.
 A sync in unwritten extents also writes the inode. On this file system, which has no journal, that did not change the median measurably at either rate, but it added 300 bytes per commit at 40,000/s.
-With a journal it is a journal commit, which we did not measure. So a node still zero-fills up to 24 MB/s of inserts (about 55,000 commits/s), where groups are small and the disk has room.
+With a journal it is a journal commit, which we did not measure. So a node still zero-fills up to 32 MB/s of inserts (about 50,000 commits/s), where groups are small and the disk has room.
 
 | Not built | Why |
 |---|---|

@@ -37,6 +37,19 @@ It now checks the share of bytes that long steps write. The gain in time has not
 
 At most 16,384 files stayed open, because each could take a memory mapping. The mappings now have their own limit.
 Listing the files twice a second would take a third of a core, so the interval grows with their number.
-The manifest is still written whole: 9.6 MB and 39 ms at that count. A log of changes would be one more format to recover, and is not worth that yet.
+
+## The manifest
+
+Each checkpoint and merge step wrote it whole: 9.6 MB and 39 ms at that count, with keys of 13 bytes. That is 7% of a merge step. Worse, it was the one bulk write that reached the device at once, and so did the discard of its predecessor.
+
+| Option | Result |
+|---|---|
+| Pace its write | Not built. Its lock would be held for 0.1 s or more, and the old file cannot be shrunk gradually, because it may have another link |
+| Longer files in large stores | Not built. A file's filter is built in memory, and a repair copies whole files |
+| A log of changes | Not built. Its torn tail would need a witness to be told from damage |
+| **A delta of an earlier whole manifest, replaced atomically as before** | Chosen. 29 kB and 5.4 ms |
+
+One base file suffices, because it is replaced only after a whole manifest is durable. That writes the list twice, in 80 ms, once per 4,000 new files.
+A store below 2,048 files, a seed and a backup have the same manifest as before. What remains of the 5.4 ms is a pass over the files' pointers.
 
 [Scaling](../docs/scaling.md#terabytes-of-sparse-files) has the figures.

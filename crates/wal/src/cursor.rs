@@ -10,7 +10,7 @@ use std::sync::Arc;
 use waybill_vfs::StorageError;
 
 use crate::log::LogState;
-use crate::reader::SegmentReader;
+use crate::reader::{ReadPace, SegmentReader};
 use crate::segment::Segment;
 use crate::{Frame, FrameBatch, Log, LogPosition, Lsn, Result};
 
@@ -37,6 +37,7 @@ pub struct LogCursor {
     reader: Option<SegmentReader>,
     /// The number of cuts that `position` is known to have survived.
     cut_count: usize,
+    pace: ReadPace,
 }
 
 impl LogCursor {
@@ -60,7 +61,7 @@ impl LogCursor {
         } else if let Some(batch) = cached_batch {
             batch.split_after(after_lsn).0.get_last()
         } else {
-            match open_reader(log, &segment, after_lsn) {
+            match open_reader(log, &segment, after_lsn, ReadPace::Short) {
                 Ok(opened) => reader.insert(opened).get_position(),
                 Err(_) if is_discarded(log, cut_count, after_lsn) => return Ok(None),
                 Err(error) => return Err(error),
@@ -71,6 +72,7 @@ impl LogCursor {
             position,
             reader,
             cut_count,
+            pace: ReadPace::Short,
         }))
     }
 
@@ -87,13 +89,14 @@ impl LogCursor {
         Some(Self::open_at_boundary(log, &state, position))
     }
 
-    /// `position` must precede the first frame of a segment in `state`.
+    /// Returns a cursor of the scrub. `position` must precede the first frame of a segment in `state`.
     fn open_at_boundary(log: &Arc<Log>, state: &LogState, position: LogPosition) -> Self {
         Self {
             log: log.clone(),
             position,
             reader: None,
             cut_count: state.cut_lsns.len(),
+            pace: ReadPace::Bulk,
         }
     }
 
@@ -193,7 +196,7 @@ impl LogCursor {
     ) -> Result<()> {
         let mut reader = match self.reader.take() {
             Some(reader) if Arc::ptr_eq(reader.get_segment(), segment) => reader,
-            _ => open_reader(&self.log, segment, self.position.lsn)?,
+            _ => open_reader(&self.log, segment, self.position.lsn, self.pace)?,
         };
         if reader.get_position() != self.position {
             let (found, expected) = (reader.get_position(), self.position);
@@ -267,8 +270,14 @@ impl FrameCollector {
     }
 }
 
-fn open_reader(log: &Log, segment: &Arc<Segment>, lsn: Lsn) -> Result<SegmentReader> {
+fn open_reader(
+    log: &Log,
+    segment: &Arc<Segment>,
+    lsn: Lsn,
+    pace: ReadPace,
+) -> Result<SegmentReader> {
     let mut reader = SegmentReader::open(&log.file_system, segment, lsn)?;
+    reader.pace = pace;
     reader.seek(lsn)?;
     Ok(reader)
 }

@@ -9,8 +9,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use waybill_vfs::{
-    AlignedBuffer, BLOCK_SIZE_BYTES, File, IoContext, OpenMode, SharedFileSystem, StorageError,
-    UnreadableBlock, read_or_zero_blocks,
+    AlignedBuffer, BLOCK_SIZE_BYTES, BULK_REQUEST_BYTES, File, IoContext, OpenMode,
+    SharedFileSystem, StorageError, UnreadableBlock, read_or_zero_blocks, run_bulk_request,
 };
 
 use crate::frame::MAX_PACKED_BYTES;
@@ -27,6 +27,17 @@ const MAX_READ_BYTES: u64 = 4 << 20;
 
 // One read covers the block of the previous frame's end and any next frame.
 const _: () = assert!(MIN_READ_BYTES >= BLOCK_BYTES + MAX_PACKED_BYTES as u64);
+
+/// How a reader shares the device. One long read delays the syncs that are queued behind it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ReadPace {
+    /// Long reads, for a log that is not open.
+    Exclusive,
+    /// Reads of at most one bulk request.
+    Short,
+    /// Short reads that take turns with the other bulk I/O.
+    Bulk,
+}
 
 /// Bytes that are not the next frame. Whether that is corruption is for the caller to decide.
 #[derive(Clone, Copy, Debug)]
@@ -74,6 +85,7 @@ pub(crate) struct SegmentReader {
     /// The first block that is zeroed in `buffer` because it could not be read.
     unreadable_block: Option<UnreadableBlock>,
     next_read_bytes: u64,
+    pub pace: ReadPace,
 }
 
 impl SegmentReader {
@@ -102,6 +114,7 @@ impl SegmentReader {
             buffer: ReadBuffer::default(),
             unreadable_block: None,
             next_read_bytes: MIN_READ_BYTES,
+            pace: ReadPace::Exclusive,
         })
     }
 
@@ -270,10 +283,15 @@ impl SegmentReader {
         };
         // An unreadable block matters only if it has a frame, and the witness decides what that means.
         let buffer = self.buffer.bytes.get_slice(length);
-        self.unreadable_block =
-            read_or_zero_blocks(&**file, buffer, self.buffer.offset).context("read", path)?;
+        let mut read_blocks = || read_or_zero_blocks(&**file, buffer, self.buffer.offset);
+        let (result, max_read_bytes) = match self.pace {
+            ReadPace::Exclusive => (read_blocks(), MAX_READ_BYTES),
+            ReadPace::Short => (read_blocks(), BULK_REQUEST_BYTES as u64),
+            ReadPace::Bulk => (run_bulk_request(read_blocks), BULK_REQUEST_BYTES as u64),
+        };
+        self.unreadable_block = result.context("read", path)?;
         self.buffer.length = length;
-        self.next_read_bytes = MAX_READ_BYTES.min(self.next_read_bytes * 2);
+        self.next_read_bytes = max_read_bytes.min(self.next_read_bytes * 2);
         Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
-use waybill_vfs::FileSystem;
+use waybill_vfs::{BULK_REQUEST_BYTES, FileSystem};
 use waybill_wal::{
     BatchBuilder, CursorError, FrameBatch, FrameKind, LogOptions, LogScrubber, MAX_PAYLOAD_BYTES,
 };
@@ -242,4 +242,39 @@ fn concurrent_truncation_and_recycling_are_never_reported_as_corruption() -> Res
         is_finished.store(true, Ordering::Relaxed);
         result
     })
+}
+
+#[test]
+fn cursors_and_the_scrub_read_at_most_one_bulk_request_at_a_time() -> Result {
+    let options = LogOptions {
+        tail_cache_bytes: 0,
+        max_plain_group_bytes: usize::MAX,
+        ..LogOptions::default()
+    };
+    let (file_system, mut test_log) = TestLog::create_with(0, &options);
+    // Segments grow with the retained log, to 4 MiB.
+    for _ in 0..48 {
+        test_log.commit_frames(&[MAX_PAYLOAD_BYTES; 16])?;
+    }
+    let log = &test_log.opened.log;
+    let (mut cursor, mut scrubber) = (log.open_cursor(0)?.unwrap(), LogScrubber::new(log));
+    let steps: [&mut dyn FnMut() -> usize; 2] = [
+        &mut || cursor.read_batch(usize::MAX).unwrap().get_length(),
+        &mut || match scrubber.run_step(usize::MAX).unwrap() {
+            true => 0,
+            false => scrubber.get_step_bytes(),
+        },
+    ];
+    for run_step in steps {
+        let (mut byte_count, mut max_byte_count) = (1, 0);
+        while byte_count > 0 {
+            let initial_count = file_system.get_step_count();
+            byte_count = run_step();
+            let request_count = (file_system.get_step_count() - initial_count) as usize;
+            assert!(request_count >= byte_count / BULK_REQUEST_BYTES);
+            max_byte_count = max_byte_count.max(byte_count);
+        }
+        assert!(max_byte_count > 3 << 20, "{max_byte_count}");
+    }
+    Ok(())
 }
