@@ -87,7 +87,13 @@ Simulated write amplification, and mean run count, for flushes of 140 MB:
 | 22.5 | 1.9; 14 | 2.0; 22 | 2.7; 27 | 3.6; 32 | 2.1; 17 |
 
 A read that misses the row cache probes that many more filters. Cold scans still [pay for earlier merges](merge-policy.md#cold-scans-pay-for-merges).
-Such a merge releases 2 GB of input at its end, so more obsolete files are now kept for reuse instead of being discarded.
+A node with less than 2 GiB keeps the ratio of 7.5. Its flushes are too short to skip a level, and with data beyond memory each run costs its lookups 0.3% of a disk read.
+A merge of 15 flushes releases 2 GB of input at its end, so more obsolete files are now kept for reuse instead of being discarded.
+
+## Does the backlog stay bounded?
+
+One node at `--memory-limit 512MiB` on tmpfs, for 16 minutes: 5 million shipments, `--mix recent --retention 200`, 60,000 commits/s, and 80 MB of import per minute. Other jobs starved it of CPU time for five minutes,
+and it then caught up at 126,000/s. Its files levelled off at 4.4 to 5.4 GB, ten times its memory. The largest table had 19 to 42 runs, without a trend, and the peak memory was 477 MiB. The hour at 150,000/s was not run here.
 
 ## What binds now: the host's write cache
 

@@ -140,6 +140,8 @@ impl MemoryPlan {
         let mut options = StoreOptions::with_memory_limit(self.get_pool_bytes());
         if !self.is_large() {
             options.staging_bytes = options.staging_bytes.min(MAX_SMALL_STAGING_BYTES);
+            // Its merges are narrower, and so release less at once.
+            options.spare_bytes /= 2;
         }
         options
     }

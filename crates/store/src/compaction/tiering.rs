@@ -23,6 +23,9 @@ const PAID_MERGE_RATIO: f64 = 1.5;
 /// they become long runs in one merge instead of two.
 const MIN_MEDIUM_RUN_BYTES: u64 = 32 << 20;
 const MEDIUM_RUN_RATIO_FACTOR: f64 = 2.0;
+/// With smaller checkpoints, runs of that length are results of merges. Such a store also has
+/// small caches, so its reads pay more for each run.
+const MIN_MEDIUM_CHECKPOINT_BYTES: u64 = 128 << 20;
 /// Longer runs are older, so fewer reads reach them, and their ratio is higher by this factor.
 const MAX_MEDIUM_RUN_FILE_COUNT: u64 = 16;
 const LONG_RUN_RATIO_FACTOR: f64 = 4.0;
@@ -149,7 +152,9 @@ fn get_required_ratio(merge: &Candidate, table: TableState, options: &StoreOptio
         _ if is_long_run(merge.largest_bytes, options) => {
             LONG_RUN_RATIO_FACTOR * options.merge_ratio
         }
-        _ if merge.largest_bytes > MIN_MEDIUM_RUN_BYTES => {
+        _ if merge.largest_bytes > MIN_MEDIUM_RUN_BYTES
+            && options.checkpoint_bytes >= MIN_MEDIUM_CHECKPOINT_BYTES =>
+        {
             MEDIUM_RUN_RATIO_FACTOR * options.merge_ratio
         }
         _ => options.merge_ratio,
@@ -330,6 +335,11 @@ mod tests {
         assert_eq!(choose(&[100_000_000; 15]), Some(0..15));
         assert_eq!(choose(&[3_000_000_000; 29]), None);
         assert_eq!(choose(&[3_000_000_000; 30]), Some(0..30));
+        let small_options = StoreOptions::with_memory_limit(1 << 30);
+        assert_eq!(
+            choose_merge(&[100_000_000; 8], table, &small_options),
+            Some(0..8)
+        );
     }
 
     #[test]
