@@ -9,6 +9,7 @@ use tempfile::TempDir;
 
 use crate::harness::{
     Disk, Node, Repository, assert_contains, build_command, run_command, run_in_directory,
+    wait_until,
 };
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
@@ -270,7 +271,10 @@ fn three_voters_of_format_5_elect_a_primary_without_a_seed() {
     assert_eq!(primary.connect().get_info_number("sync_followers"), 1);
     (primary.connect()).execute_for_number("COMMIT - INCR invoices I2 amount 1");
     for node in &nodes {
-        node.assert_same_data(primary);
+        // The primary may still log the processes of the voters, which changes the digest's LSN.
+        wait_until("the node has the primary's digest", || {
+            node.connect().get_digest() == primary.connect().get_digest()
+        });
         assert_eq!(node.connect().get_info_number("reseed_count"), 0);
     }
 }
