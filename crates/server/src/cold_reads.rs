@@ -18,7 +18,7 @@ const MAX_LOADED_BYTES: usize = 128 << 10;
 /// With `MAX_LOADED_BYTES`, bounds the memory of loaded blocks.
 const MAX_OPERATION_COUNT: usize = 512;
 /// A ring gets this many requests before the next gets any, because larger batches cost less.
-const PREFERRED_REQUEST_COUNT: usize = 4;
+const PREFERRED_REQUEST_COUNT: usize = 32;
 /// Below the I/O threads, and above compaction and the blocking threads.
 const RING_NICENESS: i32 = 5;
 

@@ -9,8 +9,9 @@
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use io_uring::{IoUring, opcode, squeue, types::Fd};
 use parking_lot::Mutex;
@@ -25,6 +26,9 @@ const MAX_SUBMITTED_READ_COUNT: usize = 64;
 /// The last request can exceed that count, and the wake event takes one entry.
 const RING_ENTRY_COUNT: u32 = (MAX_SUBMITTED_READ_COUNT + MAX_PENDING_READ_COUNT) as u32;
 const WAKE_USER_DATA: u64 = u64::MAX;
+/// With this many requests, the thread runs once per [`BATCH_INTERVAL`], and nothing wakes it between.
+const MIN_BATCH_REQUEST_COUNT: usize = 3;
+const BATCH_INTERVAL: Duration = Duration::from_micros(200);
 
 /// An operation that continues on the thread of a ring.
 pub trait ColdOperation: Send {
@@ -56,28 +60,24 @@ pub struct ReadRing {
 impl ReadRing {
     /// Starts the thread, which calls `prepare_thread` first. Fails where `io_uring` is unavailable.
     pub fn start(prepare_thread: fn()) -> io::Result<Arc<Self>> {
-        // Linux before 5.19 rejects the flag, which only saves interrupts.
-        let ring = IoUring::builder()
-            .setup_coop_taskrun()
-            .build(RING_ENTRY_COUNT)
-            .or_else(|_| IoUring::new(RING_ENTRY_COUNT))?;
         let shared = Arc::new(Self {
             queue: Mutex::default(),
             wake_event: eventfd(0, EventfdFlags::CLOEXEC)?,
             request_count: AtomicUsize::new(0),
         });
-        let mut driver = Driver {
-            shared: shared.clone(),
-            ring,
-            active_requests: Slab::new(),
-            submitted_count: 0,
-            wake_counter: Box::new(0),
-        };
-        let thread = std::thread::Builder::new().name("read-ring".into());
-        thread.spawn(move || {
+        let (sender, receiver) = mpsc::channel();
+        let (thread, driver_shared) = (std::thread::Builder::new(), shared.clone());
+        thread.name("read-ring".into()).spawn(move || {
             prepare_thread();
-            driver.run()
+            match Driver::new(driver_shared) {
+                Ok(mut driver) => {
+                    drop(sender);
+                    driver.run()
+                }
+                Err(error) => sender.send(error),
+            }
         })?;
+        receiver.recv().map_or(Ok(()), Err)?;
         Ok(shared)
     }
 
@@ -108,13 +108,40 @@ struct Driver {
     active_requests: Slab<(Request, usize)>,
     submitted_count: usize,
     wake_counter: Box<u64>,
+    /// Dropped together, so that the threads which await them are woken once.
+    finished_requests: Vec<Request>,
 }
 
 impl Driver {
+    /// Only the calling thread can use the result.
+    fn new(shared: Arc<ReadRing>) -> io::Result<Self> {
+        // Linux before 6.1 rejects these flags. Each completion then wakes the thread.
+        let ring = IoUring::builder()
+            .setup_single_issuer()
+            .setup_defer_taskrun()
+            .setup_taskrun_flag()
+            .build(RING_ENTRY_COUNT)
+            .or_else(|_| IoUring::new(RING_ENTRY_COUNT))?;
+        Ok(Self {
+            shared,
+            ring,
+            active_requests: Slab::new(),
+            submitted_count: 0,
+            wake_counter: Box::new(0),
+            finished_requests: Vec::new(),
+        })
+    }
+
     fn run(&mut self) -> ! {
         self.push_wake_read();
+        let mut batch_time = Instant::now();
         loop {
-            let wait_count = usize::from(!self.push_requests());
+            let is_batching = self.shared.get_request_count() >= MIN_BATCH_REQUEST_COUNT;
+            if is_batching {
+                std::thread::sleep(BATCH_INTERVAL.saturating_sub(batch_time.elapsed()));
+            }
+            batch_time = Instant::now();
+            let wait_count = usize::from(self.push_requests(!is_batching));
             match self.ring.submit_and_wait(wait_count) {
                 Ok(_) => {}
                 Err(error) => match Errno::from_io_error(&error) {
@@ -127,16 +154,18 @@ impl Driver {
                 },
             }
             self.handle_completions();
+            (self.shared.request_count).fetch_sub(self.finished_requests.len(), Relaxed);
+            self.finished_requests.clear();
         }
     }
 
-    /// Moves queued requests to the submission queue. Returns whether there were any.
-    fn push_requests(&mut self) -> bool {
-        let mut has_pushed = false;
+    /// Moves queued requests to the submission queue. Returns whether the thread should now wait for
+    /// a completion, which it does only if it `may_wait` and there were none.
+    fn push_requests(&mut self, mut may_wait: bool) -> bool {
         while self.submitted_count < MAX_SUBMITTED_READ_COUNT {
             let mut queue = self.shared.queue.lock();
             let Some(mut request) = queue.requests.pop_front() else {
-                queue.is_waiting = !has_pushed;
+                queue.is_waiting = may_wait;
                 break;
             };
             queue.is_waiting = false;
@@ -152,9 +181,9 @@ impl Driver {
             let read_count = request.misses.pending.len();
             self.active_requests.insert((request, read_count));
             self.submitted_count += read_count;
-            has_pushed = true;
+            may_wait = false;
         }
-        has_pushed
+        may_wait
     }
 
     fn push_wake_read(&mut self) {
@@ -204,7 +233,7 @@ impl Driver {
                 // An operation that has begun goes first, so that it waits in the queue only once.
                 self.shared.queue.lock().requests.push_front(request);
             } else {
-                self.shared.request_count.fetch_sub(1, Relaxed);
+                self.finished_requests.push(request);
             }
         }
     }
@@ -222,7 +251,6 @@ mod tests {
     use std::fs::File;
     use std::io::Write;
     use std::os::unix::fs::FileExt;
-    use std::sync::mpsc;
 
     use super::*;
     use crate::cache_misses::read_or_record_miss;
