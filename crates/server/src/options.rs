@@ -77,7 +77,7 @@ pub struct ServeOptions {
     /// only once
     #[arg(long)]
     pub trust_copied_directory: bool,
-    /// Memory of the process, without the page cache; at least 512MiB [default: 7/8 of the memory of
+    /// Memory of the process, without the page cache; at least 512MiB [default: about 15/16 of the memory of
     /// the cgroup or the machine up to 4GiB, or half of it if that is more]
     #[arg(long, value_name = "SIZE", value_parser = parse_memory_limit::<MIN_MEMORY_LIMIT_BYTES>)]
     memory_limit: Option<u64>,

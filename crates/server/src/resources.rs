@@ -16,6 +16,7 @@ use crate::{ServeOptions, ServerError};
 pub const MIN_MEMORY_LIMIT_BYTES: u64 = 512 << 20;
 /// Beyond this, the default limit leaves half of the memory to the page cache and to other processes.
 const SMALL_MEMORY_LIMIT_BYTES: u64 = 4 << 30;
+const MIN_KERNEL_SHARE_BYTES: u64 = 96 << 20;
 const MAX_KERNEL_SHARE_BYTES: u64 = 1 << 30;
 /// The runtime and the read ring of an I/O thread.
 const DESCRIPTORS_PER_IO_THREAD: usize = 8;
@@ -123,7 +124,8 @@ fn choose_max_blocking_thread_count(memory_bytes: u64) -> usize {
 
 /// Returns what a node leaves of `total_bytes` to the page cache and the sockets, which a cgroup also counts.
 fn get_kernel_share_bytes(total_bytes: u64) -> u64 {
-    (total_bytes / 8).min(MAX_KERNEL_SHARE_BYTES)
+    let bytes = (total_bytes / 16).clamp(MIN_KERNEL_SHARE_BYTES, MAX_KERNEL_SHARE_BYTES);
+    bytes.min(total_bytes / 8)
 }
 
 fn choose_memory_limit_bytes(available_bytes: u64) -> u64 {
@@ -203,7 +205,7 @@ mod tests {
     fn default_memory_limit_is_most_of_a_small_memory_and_half_of_a_large_one() {
         let limits_mib = [256, 1024, 3000, 6000, 1 << 20]
             .map(|available_mib| choose_memory_limit_bytes(available_mib << 20) >> 20);
-        assert_eq!(limits_mib, [512, 896, 2625, 4096, 1 << 19]);
+        assert_eq!(limits_mib, [512, 928, 2812, 4096, 1 << 19]);
     }
 
     #[test]
