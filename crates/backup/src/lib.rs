@@ -22,6 +22,7 @@ mod clock_check;
 mod continuity;
 mod file_receiver;
 mod freshness;
+mod history;
 mod inventory;
 mod lease;
 mod location;
@@ -46,10 +47,11 @@ mod writer;
 
 pub use backup::{BackupOptions, BackupReport, run_backup};
 pub use catch_up::StartingFollower;
+pub use history::{History, HistoryStart};
 pub use inventory::RestorableRange;
 pub use repair::{RepairOptions, RepairReport, repair_node};
 pub use repository::{Gap, Repository};
-pub use restore::{RestoreReport, RestoreTarget, restore_database};
+pub use restore::{RestoreReport, RestoreTarget, RowSelection, restore_database, restore_rows};
 pub use retention::Retention;
 
 use std::time::{Duration, SystemTime};

@@ -274,7 +274,7 @@ impl Planner {
         Ok(None)
     }
 
-    fn add_tables(
+    pub fn add_tables(
         &self,
         object: CheckpointObject,
         pin: CheckpointPin,

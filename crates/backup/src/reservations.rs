@@ -11,7 +11,7 @@ use waybill_wal::Lsn;
 
 use crate::Repository;
 
-const RESTORES: &str = "restores";
+pub const RESTORES: &str = "restores";
 /// Reservations stay less than this far ahead of the clock, which leaves LSNs for later promotions.
 const MAX_LEAD: Lsn = 1 << 50;
 /// A reservation takes between this fraction of the remaining lead and twice that.

@@ -26,7 +26,7 @@ use crate::inventory::Inventory;
 use crate::log_copy::LogCopy;
 use crate::objects::{LogObject, Object};
 use crate::pins::RestorePin;
-use crate::planner::{Planner, RestorePlan};
+use crate::planner::{CompleteCheckpoint, Planner, RestorePlan};
 use crate::repository::Head;
 use crate::reservations::reserve_lsns;
 use crate::time_target::{find_last_commit, find_lsn_at_time};
@@ -48,6 +48,13 @@ pub enum RestoreTarget {
     Lsn(Lsn),
     /// The state before the first commit that is later than this time, if that is unambiguous.
     Time(SystemTime),
+}
+
+impl RestoreTarget {
+    /// Takes the values of `--lsn` and `--time`, of which at most one is set.
+    pub fn new(lsn: Option<Lsn>, time: Option<SystemTime>) -> Self {
+        (lsn.map(Self::Lsn).or(time.map(Self::Time))).unwrap_or(Self::Latest)
+    }
 }
 
 /// The restored database.
@@ -90,15 +97,43 @@ pub async fn restore_database(
     directory: &Path,
     options: DatabaseOptions,
 ) -> Result<RestoreReport> {
-    let head = repository.require_head().await?;
-    let mut pin = RestorePin::acquire(repository, 0).await;
-    let restore = Restore {
-        repository,
-        file_system,
-        directory,
-        database_id: DatabaseId(rand::random()),
-    };
-    let result = run_restore(&restore, target, head, &mut pin, options).await;
+    let restore = Restore::new(repository, file_system, directory, None);
+    run_pinned_restore(&restore, target, options).await
+}
+
+/// The rows of some tables whose key starts with a prefix.
+#[derive(Clone, Debug)]
+pub struct RowSelection<'a> {
+    /// The names of the tables at the restored commit.
+    pub tables: Vec<&'a str>,
+    /// Empty for all rows.
+    pub prefix: &'a [u8],
+}
+
+/// As [`restore_database`], for a node that only serves reads of `selection`: its other rows are
+/// incomplete, and it reserves no LSNs. Returns the LSN of the restored commit.
+pub async fn restore_rows(
+    repository: &Repository,
+    target: RestoreTarget,
+    selection: &RowSelection<'_>,
+    file_system: &SharedFileSystem,
+    directory: &Path,
+    options: DatabaseOptions,
+) -> Result<Lsn> {
+    let restore = Restore::new(repository, file_system, directory, Some(selection));
+    Ok(run_pinned_restore(&restore, target, options)
+        .await?
+        .commit_lsn)
+}
+
+async fn run_pinned_restore(
+    restore: &Restore<'_>,
+    target: RestoreTarget,
+    options: DatabaseOptions,
+) -> Result<RestoreReport> {
+    let head = restore.repository.require_head().await?;
+    let mut pin = RestorePin::acquire(restore.repository, 0).await;
+    let result = run_restore(restore, target, head, &mut pin, options).await;
     pin.release().await;
     result
 }
@@ -113,7 +148,12 @@ async fn run_restore(
     let repository = restore.repository;
     let create_plan = || plan_restore(repository, target, head.position.lsn);
     // A backup may merge log objects during the listing, or before a time is looked up in them.
-    let (planner, plan) = create_plan().or_else(|_| create_plan()).await?;
+    let (planner, mut plan) = create_plan().or_else(|_| create_plan()).await?;
+    if let Some(RowSelection { tables, prefix }) = restore.selection {
+        let CompleteCheckpoint { object, pin, .. } = plan.checkpoint;
+        let pin = pin.select_rows(tables, prefix, Path::new(STORE_DIRECTORY_NAME))?;
+        plan.checkpoint = planner.add_tables(object, pin)?;
+    }
     pin.raise_lsn(plan.checkpoint.object.position_lsn).await;
     // After the listing, because a backup records the offset of objects before it removes or skips them.
     let recorded_offset = repository.read_lsn_offset().await?;
@@ -132,7 +172,10 @@ async fn run_restore(
     )?;
     let result = async {
         restore.download_database(&plan, head.position).await?;
-        let jump_lsn = reserve_lsns(repository, min_lsn, now_us).await?;
+        let jump_lsn = match restore.selection {
+            Some(_) => min_lsn,
+            None => reserve_lsns(repository, min_lsn, now_us).await?,
+        };
         check_jump_lsn(jump_lsn)?;
         // The restore itself does not need the frames before the checkpoint.
         let commit = ignore_corruption(find_last_commit(repository, path).await)?.flatten();
@@ -222,7 +265,7 @@ async fn plan_restore(
         RestoreTarget::Latest => None,
         RestoreTarget::Lsn(lsn) => Some(lsn),
         RestoreTarget::Time(time) => {
-            Some(find_lsn_at_time(&mut planner, convert_to_unix_us(time)).await?)
+            Some(find_lsn_at_time(&mut planner, convert_to_unix_us(time), "restore").await?)
         }
     };
     if let Some(lsn) = lsn {
@@ -255,9 +298,25 @@ struct Restore<'a> {
     file_system: &'a SharedFileSystem,
     directory: &'a Path,
     database_id: DatabaseId,
+    selection: Option<&'a RowSelection<'a>>,
 }
 
-impl Restore<'_> {
+impl<'a> Restore<'a> {
+    fn new(
+        repository: &'a Repository,
+        file_system: &'a SharedFileSystem,
+        directory: &'a Path,
+        selection: Option<&'a RowSelection<'a>>,
+    ) -> Self {
+        Self {
+            repository,
+            file_system,
+            directory,
+            database_id: DatabaseId(rand::random()),
+            selection,
+        }
+    }
+
     async fn download_database(&self, plan: &RestorePlan, head: LogPosition) -> Result<()> {
         let complete = &plan.checkpoint;
         let path = self.directory.join(STORE_DIRECTORY_NAME);

@@ -32,12 +32,13 @@ impl fmt::Display for Commit {
     }
 }
 
-/// Returns the LSN before the first commit that is later than `time_us`.
-pub async fn find_lsn_at_time(planner: &mut Planner, time_us: u64) -> Result<Lsn> {
+/// Returns the LSN before the first commit that is later than `time_us`. `action` names the
+/// caller's purpose in errors.
+pub async fn find_lsn_at_time(planner: &mut Planner, time_us: u64, action: &str) -> Result<Lsn> {
     match separate_commits(planner, time_us).await? {
         Ok(lsn) => Ok(lsn),
         Err(reason) => Err(anyhow!(
-            "cannot restore {}: {reason}; {}",
+            "cannot {action} {}: {reason}; {}",
             format_unix_us(time_us),
             planner.describe_contents().await?
         )),
@@ -86,7 +87,7 @@ async fn separate_commits(planner: &Planner, time_us: u64) -> Result<Result<Lsn,
         let earlier = earlier.map_or("none".to_owned(), |commit| commit.to_string());
         Ok(Err(format!(
             "{reason}; the last commit that is not later is {earlier}, and the first later one is \
-             {later}; choose with --lsn"
+             {later}; choose with --lsn, or with --after for tail"
         )))
     };
     if earlier.is_some_and(|earlier| earlier.lsn > later.lsn) {

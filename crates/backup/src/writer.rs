@@ -27,6 +27,7 @@ use crate::pins::PINS;
 use crate::planner::Planner;
 use crate::progress::ProgressMonitor;
 use crate::repository::{DATABASE, GAP, Gap, HEAD, Head, Listing, OFFSETS};
+use crate::reservations::RESTORES;
 use crate::{Repository, Sources, ignore_corruption};
 
 const REMOVALS: &str = "removals";
@@ -70,6 +71,7 @@ impl Writer {
             removals.announcement_paths.push(entry.location);
         }
         repository.location.create_prefix(PINS)?;
+        repository.location.create_prefix(RESTORES)?;
         for prefix in OBJECT_PREFIXES {
             repository.location.remove_partial_uploads(prefix)?;
         }

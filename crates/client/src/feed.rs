@@ -116,8 +116,8 @@ pub struct FeedPage {
 }
 
 impl FeedPage {
-    /// Returns the cursor after the page in `reply`, and that page.
-    fn split_reply(reply: &Bytes) -> Result<(String, Self)> {
+    /// Returns the cursor after the page in `reply`, which answers `FEED.READ ... USERS`, and that page.
+    pub fn split_reply(reply: &Bytes) -> Result<(String, Self)> {
         let mut decoder = Decoder::new(reply);
         decoder.begin_tuple(2)?;
         let cursor = decoder.read_string()?;

@@ -12,7 +12,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use waybill_protocol::limits::MAX_REQUEST_BYTES;
 use waybill_protocol::{Column, Error, ErrorCode, FeedCursor, TableDefinition};
 use waybill_store::EntryValue;
-use waybill_wal::{CursorError, Frame, Lsn};
+use waybill_wal::{CursorError, Frame, FrameBatch, LogCursor, Lsn};
 
 use crate::feed_tables::FeedTables;
 use crate::format::Decoder;
@@ -22,7 +22,7 @@ use crate::format::reader::RecordReader;
 use crate::format::record::Record;
 use crate::format::row::is_valid_row;
 use crate::format::schema::SchemaChange;
-use crate::{Database, Table, convert_storage_error};
+use crate::{Catalog, Database, Table, convert_storage_error};
 
 /// A page ends after this much log, also if it is empty. Imports put long runs of frames between
 /// the ones that a page needs.
@@ -145,15 +145,10 @@ impl Database {
             return Err(Error::new(ErrorCode::TryAgain, message));
         }
         self.check_lsn_is_in_history(lsn)?;
-        let mut reader = PageReader {
-            database: self,
-            tables: FeedTables::new(&catalog),
-            applied_lsn: applied_lsn.min(sink.get_last_lsn()),
-            sink,
-            start: cursor,
-            scanned_bytes: 0,
-        };
-        reader.read_commits()
+        if let FeedCursor::Inside { commit_lsn, .. } = cursor {
+            self.check_lsn_is_in_history(commit_lsn - 1)?;
+        }
+        read_page(self, &catalog, cursor, applied_lsn, sink)
     }
 
     /// Fails with `DIVERGED` if a promotion or restore has jumped over `lsn`.
@@ -170,11 +165,99 @@ impl Database {
     }
 }
 
+/// The log from which pages are read.
+pub(crate) trait FeedSource {
+    /// Returns frames that follow `after_lsn`, which is below `last_lsn`, for the page at `start`.
+    fn read_frames(
+        &self,
+        cursor: &mut Option<LogCursor>,
+        start: FeedCursor,
+        after_lsn: Lsn,
+        last_lsn: Lsn,
+    ) -> Result<FrameBatch, Error>;
+
+    /// Returns the LSN at which the log starts if no commit can lie between `lsn` and that, or else `lsn`.
+    fn skip_truncated_frames(&self, lsn: Lsn) -> Lsn {
+        lsn
+    }
+
+    /// Returns whether the committed import `id` is known to have no row that `sink` selects.
+    fn can_skip_import(&self, _id: Lsn, _sink: &dyn FeedSink) -> bool {
+        false
+    }
+}
+
+impl FeedSource for Database {
+    fn read_frames(
+        &self,
+        cursor: &mut Option<LogCursor>,
+        start: FeedCursor,
+        after_lsn: Lsn,
+        last_lsn: Lsn,
+    ) -> Result<FrameBatch, Error> {
+        let batch = (self.feed_cache).read_frames(&self.log, cursor, after_lsn, last_lsn);
+        batch.map_err(|error| match error {
+            CursorError::Truncated => {
+                let message = format_args!(
+                    "cursor {start} needs the log from LSN {}, but this node retains it from LSN {}",
+                    after_lsn + 1,
+                    self.log.get_start_position().lsn + 1
+                );
+                Error::new(ErrorCode::Truncated, message)
+            }
+            CursorError::Storage(error) => {
+                if error.is_corruption() {
+                    self.report_corruption(error.clone());
+                }
+                convert_storage_error(&error)
+            }
+        })
+    }
+
+    fn skip_truncated_frames(&self, lsn: Lsn) -> Lsn {
+        // In this order, the checkpoint has every commit through `start_lsn`.
+        let start_lsn = self.log.get_start_position().lsn;
+        match lsn < start_lsn && lsn >= self.get_checkpoint_lsn() {
+            true => start_lsn,
+            false => lsn,
+        }
+    }
+
+    fn can_skip_import(&self, id: Lsn, sink: &dyn FeedSink) -> bool {
+        let view = self.load_view();
+        let is_unselected = |&id: &_| {
+            let table = view.get_schema().get_current_or_dropped_table(id);
+            table.is_some_and(|table| !sink.selects_table(table))
+        };
+        let tables = self.pipeline.import_stager.find_committed_tables(id);
+        tables.is_some_and(|tables| !tables.is_empty() && tables.iter().all(is_unselected))
+    }
+}
+
+/// Reads one page through `applied_lsn` at most. `catalog` is that of this LSN or a later one.
+pub(crate) fn read_page(
+    source: &dyn FeedSource,
+    catalog: &Catalog,
+    cursor: FeedCursor,
+    applied_lsn: Lsn,
+    sink: &mut dyn FeedSink,
+) -> Result<FeedCursor, Error> {
+    let mut reader = PageReader {
+        source,
+        tables: FeedTables::new(catalog),
+        applied_lsn: applied_lsn.min(sink.get_last_lsn()),
+        sink,
+        start: cursor,
+        scanned_bytes: 0,
+    };
+    reader.read_commits()
+}
+
 /// `Break` ends the page at a cursor.
 type Progress = Result<ControlFlow<FeedCursor>, Error>;
 
 struct PageReader<'a> {
-    database: &'a Database,
+    source: &'a dyn FeedSource,
     tables: FeedTables<'a>,
     sink: &'a mut dyn FeedSink,
     start: FeedCursor,
@@ -185,15 +268,12 @@ struct PageReader<'a> {
 impl<'a> PageReader<'a> {
     fn read_commits(&mut self) -> Result<FeedCursor, Error> {
         let (after_lsn, mut resume_at) = match self.start {
-            FeedCursor::After(lsn) => (self.skip_truncated_frames(lsn), None),
+            FeedCursor::After(lsn) => (self.source.skip_truncated_frames(lsn), None),
             FeedCursor::Inside {
                 commit_lsn,
                 frame_lsn,
                 offset,
-            } => {
-                self.database.check_lsn_is_in_history(commit_lsn - 1)?;
-                (commit_lsn - 1, Some((frame_lsn, offset)))
-            }
+            } => (commit_lsn - 1, Some((frame_lsn, offset))),
         };
         let progress = self.visit_frames(after_lsn, self.applied_lsn, |reader, frame| {
             if let Ok(Payload::Commit { header, records }) = Payload::decode(frame) {
@@ -211,16 +291,6 @@ impl<'a> PageReader<'a> {
             })
         })?;
         Ok((progress.break_value()).unwrap_or(FeedCursor::After(self.applied_lsn)))
-    }
-
-    /// Returns the LSN at which the log starts if no commit can lie between `lsn` and that, or else `lsn`.
-    fn skip_truncated_frames(&self, lsn: Lsn) -> Lsn {
-        // In this order, the checkpoint has every commit through `start_lsn`.
-        let start_lsn = self.database.log.get_start_position().lsn;
-        match lsn < start_lsn && lsn >= self.database.get_checkpoint_lsn() {
-            true => start_lsn,
-            false => lsn,
-        }
     }
 
     fn read_transaction(
@@ -241,7 +311,7 @@ impl<'a> PageReader<'a> {
         let mut header = *header;
         if header
             .import
-            .take_if(|import| self.can_skip_import(import.first_lsn))
+            .take_if(|import| self.source.can_skip_import(import.first_lsn, self.sink))
             .is_some()
         {
             start = start.max((header.get_first_lsn(commit_lsn), 0));
@@ -258,21 +328,6 @@ impl<'a> PageReader<'a> {
         self.sink
             .end_transaction(progress.is_continue(), header.user);
         Ok(progress)
-    }
-
-    /// Returns whether the committed import `id` is known to have no row that the sink selects.
-    fn can_skip_import(&self, id: Lsn) -> bool {
-        let view = self.database.load_view();
-        let is_unselected = |&id: &_| {
-            let table = view.get_schema().get_current_or_dropped_table(id);
-            table.is_some_and(|table| !self.sink.selects_table(table))
-        };
-        let tables = self
-            .database
-            .pipeline
-            .import_stager
-            .find_committed_tables(id);
-        tables.is_some_and(|tables| !tables.is_empty() && tables.iter().all(is_unselected))
     }
 
     /// Reads the records of a commit's import and chunks, from an offset in a frame.
@@ -332,11 +387,11 @@ impl<'a> PageReader<'a> {
         last_lsn: Lsn,
         mut visit: impl FnMut(&mut Self, &Frame) -> Progress,
     ) -> Progress {
-        let (log, cache) = (&self.database.log, &self.database.feed_cache);
         let mut cursor = None;
         while after_lsn < last_lsn {
-            let batch = cache.read_frames(log, &mut cursor, after_lsn, self.applied_lsn);
-            let batch = batch.map_err(|error| self.convert_error(error, after_lsn))?;
+            let batch =
+                self.source
+                    .read_frames(&mut cursor, self.start, after_lsn, self.applied_lsn)?;
             for frame in batch.iter().take_while(|frame| frame.lsn <= last_lsn) {
                 self.scanned_bytes += frame.get_length();
                 if let Break(cursor) = visit(self, &frame)? {
@@ -428,26 +483,6 @@ impl<'a> PageReader<'a> {
     fn reject_cursor(&self) -> Error {
         reject_cursor(self.start)
     }
-
-    fn convert_error(&self, error: CursorError, after_lsn: Lsn) -> Error {
-        match error {
-            CursorError::Truncated => {
-                let message = format_args!(
-                    "cursor {} needs the log from LSN {}, but this node retains it from LSN {}",
-                    self.start,
-                    after_lsn + 1,
-                    self.database.log.get_start_position().lsn + 1
-                );
-                Error::new(ErrorCode::Truncated, message)
-            }
-            CursorError::Storage(error) => {
-                if error.is_corruption() {
-                    self.database.report_corruption(error.clone());
-                }
-                convert_storage_error(&error)
-            }
-        }
-    }
 }
 
 /// Replay has decoded every applied frame, so only the cursor can make decoding fail.
@@ -505,7 +540,7 @@ fn decode_row_change<'a>(
 }
 
 /// Returns the record bytes of `frame` if it belongs to a chain of the commit with `header`.
-fn get_chunk<'a>(frame: &Frame<'a>, header: &CommitHeader) -> Option<&'a [u8]> {
+pub(crate) fn get_chunk<'a>(frame: &Frame<'a>, header: &CommitHeader) -> Option<&'a [u8]> {
     match Payload::decode(frame).ok()? {
         Payload::ImportChunk { import_id, chunk } => {
             (import_id == header.import?.first_lsn).then_some(chunk)

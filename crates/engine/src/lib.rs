@@ -11,6 +11,7 @@
 //! with frames that the durable witness covers. Each [`Stage`] is a step function:
 //! [`Database::start_threads`] runs them on threads, and a simulator runs them in any order.
 
+mod archive_feed;
 mod background;
 mod bulk_pacing;
 mod catalog;
@@ -49,6 +50,7 @@ mod trace;
 mod users;
 mod write_load;
 
+pub use archive_feed::{ArchiveFeed, FrameSource, find_page_end};
 pub use catalog::{Catalog, ColumnId, Table};
 pub use clock::{Clock, SystemClock};
 pub use commit::{

@@ -91,6 +91,13 @@ impl fmt::Display for EpochSuffix {
 pub struct FeedFilter(Vec<(Vec<u8>, Vec<u8>)>);
 
 impl FeedFilter {
+    /// Takes each table with its prefix.
+    pub fn new<'a>(selections: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> Self {
+        Self(Vec::from_iter(
+            selections.map(|(table, prefix)| (table.to_vec(), prefix.to_vec())),
+        ))
+    }
+
     /// Returns whether it selects every change.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()

@@ -69,6 +69,7 @@ use reload::Reloader;
 use resources::ResourceLimits;
 use security::Security;
 pub use security::SecurityOptions;
+pub use session::encode_feed_page;
 
 /// How long the I/O threads get to send their last replies before the process exits.
 const REPLY_GRACE_PERIOD: Duration = Duration::from_millis(50);

@@ -1,5 +1,6 @@
 //! The `waybill` command. Each subcommand is a module of [`commands`].
 
+mod archived_state;
 mod commands;
 mod differences;
 mod digests;
@@ -9,6 +10,7 @@ mod exit_status;
 mod freshness;
 mod logging;
 mod ownership;
+mod repository_options;
 mod request;
 mod runtime;
 mod settings;

@@ -100,11 +100,7 @@ impl Session<'_> {
                     true => format!("{end}{suffix}"),
                     false => end.to_string(),
                 };
-                let mut writer = self.get_writer();
-                writer.begin_array(2);
-                writer.write_bytes(end.as_bytes());
-                writer.begin_array(page.transaction_count);
-                writer.write_encoded(&page.output);
+                page.write_reply(&mut self.get_writer(), &end);
                 return Ok(());
             }
             (cursor, epoch_id) = (Some(end), suffix.0);
@@ -117,6 +113,19 @@ impl Session<'_> {
         (access.filter(|_| request.change_limit > 0))
             .map_or(Ok(()), |access| authorize_feed(access, &request.filter))
     }
+}
+
+/// Returns the cursor after the page at `start` that `read` fills, and the reply of `FEED.READ` for it.
+pub fn encode_feed_page<E>(
+    request: &Arc<FeedRequest>,
+    start: FeedCursor,
+    read: impl FnOnce(&mut dyn FeedSink) -> Result<FeedCursor, E>,
+) -> Result<(FeedCursor, Vec<u8>), E> {
+    let (version, mut reply) = (ProtocolVersion::Resp2, Vec::new());
+    let mut page = Page::new(version, request.clone(), start, MAX_PAGE_BYTES);
+    let end = read(&mut page)?;
+    page.write_reply(&mut ReplyWriter::new(&mut reply, version), &end.to_string());
+    Ok((end, reply))
 }
 
 /// The encoded transactions of one reply.
@@ -161,6 +170,13 @@ impl Page {
             described_tables: BTreeSet::new(),
             clips_ranges: false,
         }
+    }
+
+    fn write_reply(&self, writer: &mut ReplyWriter<'_>, next_cursor: &str) {
+        writer.begin_array(2);
+        writer.write_bytes(next_cursor.as_bytes());
+        writer.begin_array(self.transaction_count);
+        writer.write_encoded(&self.output);
     }
 
     fn get_writer(&mut self) -> ReplyWriter<'_> {

@@ -4,15 +4,11 @@
 use waybill_engine::{Database, Epoch};
 use waybill_protocol::{EpochSuffix, Error, ErrorCode, FeedCursor};
 
-/// Returns the number of epochs that start at or before `lsn`.
-fn count_epochs_through(epochs: &[Epoch], lsn: u64) -> usize {
-    epochs.partition_point(|epoch| epoch.first_lsn <= lsn)
-}
-
 /// Returns the epoch that has logged `lsn`, which the node has applied. LSN 0 has none.
 fn find_epoch(database: &Database, lsn: u64) -> Option<Epoch> {
     let epochs = database.get_epochs();
-    epochs[..count_epochs_through(&epochs, lsn)].last().copied()
+    let earlier_count = epochs.partition_point(|epoch| epoch.first_lsn <= lsn);
+    epochs[..earlier_count].last().copied()
 }
 
 pub(super) fn get_epoch_suffix(database: &Database, lsn: u64) -> EpochSuffix {
@@ -39,11 +35,7 @@ pub(super) fn check_epoch(database: &Database, lsn: u64, expected_id: u64) -> Re
 
 /// Returns the last applied LSN of the epoch that has the first frame after `cursor`.
 pub(super) fn find_page_end(database: &Database, cursor: FeedCursor) -> u64 {
-    // In this order, `epochs` has every epoch through `applied_lsn`.
+    // In this order, the database has every epoch through `applied_lsn`.
     let applied_lsn = database.get_applied_lsn();
-    let epochs = database.get_epochs();
-    let mut later_epochs = epochs[count_epochs_through(&epochs, cursor.get_lsn())..].iter();
-    let next_epoch = later_epochs.find(|epoch| cursor != FeedCursor::After(epoch.previous_lsn));
-    let end_lsn = next_epoch.map_or(applied_lsn, |epoch| epoch.previous_lsn.min(applied_lsn));
-    end_lsn.max(cursor.get_lsn())
+    waybill_engine::find_page_end(&database.get_epochs(), cursor, applied_lsn)
 }

@@ -31,6 +31,7 @@ use waybill_replication::{AdminCommand, PromoteOptions};
 
 use self::compatibility::UnsupportedModes;
 use self::discovery::Discovery;
+pub use self::feed::encode_feed_page;
 use crate::clients::Slot;
 use crate::command_docs::write_command_docs;
 use crate::context::ServerContext;

@@ -63,9 +63,23 @@ pub struct ExportOptions {
     row_versions: bool,
     #[command(flatten)]
     csv: CsvOptions,
+    /// The LSN to report instead of the snapshot's, if the node only holds a copy of that state.
+    #[arg(skip)]
+    pub archived_lsn: Option<Lsn>,
 }
 
 impl ExportOptions {
+    /// Returns the names of the exported tables.
+    pub fn iter_tables(&self) -> impl Iterator<Item = &str> {
+        let other_tables = self.other_pairs.iter().step_by(2);
+        other_tables.chain([&self.table]).map(String::as_str)
+    }
+
+    /// Returns the start of the exported keys.
+    pub fn get_prefix(&self) -> &str {
+        self.prefix.as_deref().unwrap_or_default()
+    }
+
     /// Returns whether rows go to standard output, a pipe or a device instead of a file.
     pub fn has_stream(&self) -> bool {
         let mut other_files = self.other_pairs.iter().skip(1).step_by(2).map(Path::new);
@@ -123,12 +137,7 @@ pub async fn export_tables(
 async fn list_tables(snapshot: &Snapshot, options: &ExportOptions) -> Result<Vec<TableDefinition>> {
     let mut tables = snapshot.list_tables().await?;
     for table in &mut tables {
-        let mut names = options
-            .other_pairs
-            .iter()
-            .step_by(2)
-            .chain([&options.table]);
-        if names.any(|name| *name == table.name) {
+        if options.iter_tables().any(|name| name == table.name) {
             *table = snapshot.get_schema(&table.name).await?.definition;
         }
     }
@@ -146,7 +155,7 @@ async fn write_files(
     let describe_file = |job: &Job| format!("cannot write {}", job.file.display());
     let mut row_count = 0;
     let mut outputs = Outputs::create(options.output_directory.as_deref())?;
-    let lsn = snapshot.get_lsn();
+    let lsn = options.archived_lsn.unwrap_or(snapshot.get_lsn());
     for job in &jobs {
         let format = choose_format(&job.file, options.format)?;
         let (file, is_stream) =
@@ -165,7 +174,7 @@ async fn write_files(
         let header = formatter.format_header();
         let (part_sender, parts) = mpsc::channel(QUEUE_CAPACITY);
         let writer = spawn_blocking(move || write_file(&file, encoder, header, parts));
-        let prefix = options.prefix.as_deref().unwrap_or_default();
+        let prefix = options.get_prefix();
         let pages = snapshot.scan_pages(Scan::new(&job.table.name, 1).with_prefix(prefix));
         let encode_page = move |page| Ok(encoder.encode_lines(formatter.format_page(&page)?)?);
         let fetched = fetch_pages(pages, encode_page, part_sender, &report_progress).await;

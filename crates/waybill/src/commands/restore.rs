@@ -7,16 +7,12 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::Result;
-use chrono::DateTime;
 use clap::Args;
 use waybill_backup::{Repository, RestoreTarget, restore_database};
-use waybill_engine::DatabaseOptions;
 use waybill_vfs::{OsFileSystem, SharedFileSystem};
 
+use crate::repository_options::{get_replay_options, parse_time};
 use crate::supervisor::reject_cluster_directory;
-
-/// Bounds the memory of the replay. More would only save a few checkpoints.
-const MEMORY_LIMIT_BYTES: u64 = 1 << 30;
 
 #[derive(Args)]
 pub struct Options {
@@ -47,21 +43,10 @@ pub async fn run(options: Options) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     };
     reject_cluster_directory(&directory)?;
-    let target = (options.lsn.map(RestoreTarget::Lsn))
-        .or(options.time.map(RestoreTarget::Time))
-        .unwrap_or(RestoreTarget::Latest);
+    let target = RestoreTarget::new(options.lsn, options.time);
     let file_system: SharedFileSystem = Arc::new(OsFileSystem);
-    let settings = DatabaseOptions {
-        memory_limit_bytes: MEMORY_LIMIT_BYTES,
-        ..DatabaseOptions::default()
-    };
+    let settings = get_replay_options();
     let report = restore_database(&repository, target, &file_system, &directory, settings).await?;
     writeln!(io::stdout(), "{report}")?;
     Ok(ExitCode::SUCCESS)
-}
-
-fn parse_time(text: &str) -> Result<SystemTime, String> {
-    DateTime::parse_from_rfc3339(text).map(Into::into).map_err(|error| {
-        format!("{error}; expected a time with an offset, such as 2027-01-08T06:00:00Z or 2027-01-08T07:00:00+01:00")
-    })
 }

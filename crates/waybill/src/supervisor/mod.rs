@@ -22,8 +22,7 @@ use waybill_replication::{Role, StoppedNode, read_database_id};
 use waybill_vfs::{OsFileSystem, SharedFileSystem};
 
 pub use self::node::SupervisedNode;
-pub use self::process::EarlyExit;
-use self::process::NodeCommand;
+pub use self::process::{EarlyExit, NodeCommand};
 use crate::commands::init::create_database;
 use crate::request::fetch_info;
 

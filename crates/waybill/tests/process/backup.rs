@@ -5,6 +5,7 @@ mod clock_steps;
 mod costs;
 mod credentials;
 mod failures;
+mod history;
 mod lsn_gaps;
 mod outside_changes;
 mod overlaps;

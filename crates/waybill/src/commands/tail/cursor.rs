@@ -52,6 +52,11 @@ impl Cursor {
         Self { epoch_id, ..self }
     }
 
+    /// A bare LSN is in any epoch.
+    pub fn is_in_epoch(self, epoch_id: Option<u64>) -> bool {
+        self.epoch_id.is_none() || self.epoch_id == epoch_id
+    }
+
     pub fn is_after(self, other: Self) -> bool {
         (self.lsn, self.change_count) > (other.lsn, other.change_count)
     }

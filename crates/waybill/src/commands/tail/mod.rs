@@ -1,24 +1,29 @@
 //! `waybill tail`
 
+mod archive;
 mod cursor;
 mod lines;
 mod snapshot;
 
 use std::io::{self, BufWriter, Write};
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinHandle;
+use waybill_backup::Repository;
 use waybill_client::{ChangeFeed, Client, ErrorCode, FeedPage, Query, Snapshot};
 use waybill_protocol::split_epoch_id;
 use waybill_transfer::ignore_memory_refusal;
 
-use self::cursor::{Cursor, get_selection_id};
+use self::archive::open_archive;
+use self::cursor::{Cursor, SelectionId, get_selection_id};
 use self::lines::LineWriter;
 use self::snapshot::print_snapshot;
 use crate::freshness::ReaderOptions;
+use crate::repository_options::parse_time;
 use crate::runtime::{StopSignals, run_to_completion};
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -56,6 +61,12 @@ pub struct Options {
     /// While only other tables change, print a line that holds only a cursor every few seconds.
     #[arg(long, requires = "tables")]
     cursor_lines: bool,
+    /// Print the changes in this backup instead of a node's, by default all, and exit at its end.
+    #[arg(long, value_name = "LOCATION", conflicts_with = "snapshot")]
+    repository: Option<String>,
+    /// Start with the first archived commit after this RFC 3339 time.
+    #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "repository", conflicts_with = "after")]
+    since: Option<SystemTime>,
     #[command(flatten)]
     nodes: ReaderOptions,
 }
@@ -75,19 +86,41 @@ pub async fn run(options: Options) -> Result<ExitCode> {
     }
 }
 
-async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Result<()> {
-    let client = tokio::select! {
-        result = options.nodes.connect_client() => result?,
-        _ = stop.wait_for(|&is_stopping| is_stopping) => return Ok(()),
-    };
+/// The pages to print, and the task that fetches them.
+struct PageSource {
+    start: Cursor,
+    /// The changes that the pages have.
+    selection_id: SelectionId,
+    /// The last commit to print, unless the pages end by themselves or never.
+    last_lsn: Option<u64>,
+    pages: mpsc::Receiver<FetchedPage>,
+    fetcher: JoinHandle<Result<()>>,
+}
+
+/// A cursor that counts the changes of all tables needs a feed that has them all.
+fn choose_selection_id(options: &Options) -> Result<SelectionId> {
+    let own_id = get_selection_id(&options.tables, &options.prefix);
+    let start = options.after.unwrap_or(Cursor::after_transaction(0));
+    let selection_id = start.get_selection_id().unwrap_or(own_id);
+    ensure!(
+        (selection_id.is_none() && options.prefix.is_empty()) || selection_id == own_id,
+        "--after {start} is inside a transaction, and was printed with other values of --table or --prefix; pass \
+         those, or --after {} to print that transaction from its start",
+        start.get_feed_lsn()
+    );
+    Ok(selection_id)
+}
+
+async fn open_live_feed(options: &Options) -> Result<PageSource> {
+    let client = options.nodes.connect_client().await?;
     let current_lsn = client.get_session_lsn();
     let snapshot = client.open_snapshot().await?;
     let newest_lsn = snapshot.get_lsn();
     let result = match options.snapshot {
-        true => start_with_snapshot(&client, &snapshot, &options)
+        true => start_with_snapshot(&client, &snapshot, options)
             .await
             .map(Some),
-        false => check_tables(&snapshot, &options)
+        false => check_tables(&snapshot, options)
             .await
             .map(|()| options.after),
     };
@@ -104,15 +137,7 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
          another database"
     );
 
-    // A cursor that counts the changes of all tables needs a feed that has them all.
-    let own_id = get_selection_id(&options.tables, &options.prefix);
-    let selection_id = start.get_selection_id().unwrap_or(own_id);
-    ensure!(
-        (selection_id.is_none() && options.prefix.is_empty()) || selection_id == own_id,
-        "--after {start} is inside a transaction, and was printed with other values of --table or --prefix; pass \
-         those, or --after {} to print that transaction from its start",
-        start.get_feed_lsn()
-    );
+    let selection_id = choose_selection_id(options)?;
     let open_feed = |cursor: String| {
         let tables = options.tables.iter().filter(|_| selection_id.is_some());
         tables.fold(client.open_feed(cursor).with_types(), |feed, table| {
@@ -122,28 +147,45 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
 
     // The feed would start before a cursor's transaction, and miss that a promotion discarded it.
     let mut probe = open_feed(start.format_transaction_end());
-    tokio::select! {
-        result = probe.resolve_epoch() => result?,
-        _ = stop.wait_for(|&is_stopping| is_stopping) => return Ok(()),
-    };
+    probe.resolve_epoch().await?;
     let start = start.with_epoch(get_epoch_id(&probe));
-    loop {
-        let result = tokio::select! {
-            result = probe.read_page(Duration::ZERO) => result,
-            _ = stop.wait_for(|&is_stopping| is_stopping) => return Ok(()),
-        };
-        if ignore_memory_refusal(result)?.is_some() {
-            break;
-        }
-    }
-    if after.is_none() {
-        writeln!(io::stderr(), "started at cursor {start}")?;
-    }
+    while ignore_memory_refusal(probe.read_page(Duration::ZERO).await)?.is_none() {}
     let feed = open_feed(start.get_feed_lsn().to_string());
     let (page_sender, pages) = mpsc::channel(QUEUE_CAPACITY);
     let last_lsn = options.once.then_some(newest_lsn);
     let fetcher = tokio::spawn(fetch_pages(feed, last_lsn, page_sender));
+    Ok(PageSource {
+        start,
+        selection_id,
+        last_lsn,
+        pages,
+        fetcher,
+    })
+}
+
+async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Result<()> {
+    let open_source = async {
+        match &options.repository {
+            Some(location) => open_archive(&Repository::open(location).await?, &options).await,
+            None => open_live_feed(&options).await,
+        }
+    };
+    let PageSource {
+        start,
+        selection_id,
+        last_lsn,
+        pages,
+        fetcher,
+    } = tokio::select! {
+        result = open_source => result?,
+        // The rows of a snapshot are one transaction.
+        _ = stop.wait_for(|&is_stopping| is_stopping), if !options.snapshot => return Ok(()),
+    };
+    if options.after.is_none() && !options.snapshot {
+        writeln!(io::stderr(), "started at cursor {start}")?;
+    }
     let (outcome_sender, outcome) = oneshot::channel();
+    let is_archive = options.repository.is_some();
     // The thread is detached, because it may be blocked on standard output.
     std::thread::spawn(move || {
         outcome_sender.send(run_to_completion(async {
@@ -165,7 +207,13 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
             Ok(outcome)
         }))
     });
-    match outcome.await?? {
+    let outcome = outcome.await?;
+    if is_archive && !matches!(outcome, Ok(Outcome::PagesEnded)) {
+        // It stops at its next page, and then releases its pin through this runtime.
+        let _ = fetcher.await;
+        return outcome.map(drop);
+    }
+    match outcome? {
         Outcome::Stopped => Ok(()),
         Outcome::PagesEnded => fetcher.await?,
     }

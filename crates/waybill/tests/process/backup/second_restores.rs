@@ -35,7 +35,7 @@ fn restore_twice_at_same_lsn() -> (String, [Node; 2]) {
     let directory = repository.directory.path().join("restores");
     let nodes = [(); 2].map(|()| {
         // A start beyond the clock has the effect of two clocks that show the same time.
-        fs::create_dir(&directory).unwrap();
+        fs::create_dir_all(&directory).unwrap();
         fs::write(directory.join("0-4000000000000000"), "").unwrap();
         let node = repository.restore("");
         fs::remove_dir_all(&directory).unwrap();

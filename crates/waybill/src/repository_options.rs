@@ -1,0 +1,22 @@
+//! What the subcommands that read a backup share.
+
+use std::time::SystemTime;
+
+use chrono::DateTime;
+use waybill_engine::DatabaseOptions;
+
+/// Bounds the memory of a replay. More would only save a few checkpoints.
+pub const MEMORY_LIMIT_BYTES: u64 = 1 << 30;
+
+pub fn get_replay_options() -> DatabaseOptions {
+    DatabaseOptions {
+        memory_limit_bytes: MEMORY_LIMIT_BYTES,
+        ..DatabaseOptions::default()
+    }
+}
+
+pub fn parse_time(text: &str) -> Result<SystemTime, String> {
+    DateTime::parse_from_rfc3339(text).map(Into::into).map_err(|error| {
+        format!("{error}; expected a time with an offset, such as 2027-01-08T06:00:00Z or 2027-01-08T07:00:00+01:00")
+    })
+}
