@@ -2,16 +2,15 @@
 
 use std::fmt;
 use std::path::Path;
-use std::sync::Arc;
 
 use waybill_sstable::{BlockCache, Sstable};
 use waybill_vfs::{IoContext, SharedFileSystem, StagedFile, StorageError};
 
+use crate::Result;
 use crate::manifest::delta::read_manifest;
 use crate::manifest::{FileRecord, MANIFEST_NAME, Manifest, TableRecord};
 use crate::run::directory::format_file_name;
 use crate::state::DurableTables;
-use crate::{Result, TableId};
 
 /// The exact contents of all tables at one LSN, as a list of immutable files.
 ///
@@ -89,25 +88,6 @@ impl Checkpoint {
             .iter_files()
             .map(|file| CheckpointFile::new(file));
         files.collect()
-    }
-
-    /// Returns a decoded checkpoint without the files that hold no key of `table_ids` with `prefix`.
-    pub fn select_rows(&self, table_ids: &[TableId], prefix: &[u8]) -> Self {
-        let mut manifest = self.manifest.clone();
-        for (id, table) in &mut manifest.tables {
-            table.runs.retain(|_| table_ids.contains(id));
-            for run in &mut table.runs {
-                Arc::make_mut(run).files.retain(|file| {
-                    let (first_key, last_key) = (&file.info.first_key[..], &file.info.last_key[..]);
-                    first_key.starts_with(prefix) || (first_key..=last_key).contains(&prefix)
-                });
-            }
-        }
-        Self {
-            manifest,
-            tables: DurableTables::new(),
-            ..self.clone()
-        }
     }
 
     /// Returns the checksummed bytes of the manifest file.

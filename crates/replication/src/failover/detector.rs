@@ -126,7 +126,7 @@ impl FailureDetector {
         }
         if has_live_primary || context.follower.is_seeding() {
             self.electable_since = None;
-            node.get_shared().record_primary_outage(now, false);
+            node.get_shared().end_primary_outage();
             node.set_wait(None);
             return None;
         }
@@ -141,7 +141,7 @@ impl FailureDetector {
             self.next_poll_at = survey_time.min(now + timings.heartbeat_interval);
             (self.searching_since, self.electable_since) = (None, None);
             self.ids_without_primary = None;
-            node.get_shared().record_primary_outage(now, false);
+            node.get_shared().end_primary_outage();
             node.set_wait(None);
             // A fetch from another follower does not show that there is a primary.
             if !context.follower.is_fetching() {

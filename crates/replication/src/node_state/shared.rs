@@ -78,8 +78,10 @@ struct Upstream {
     /// When the node last heard from a primary that can commit.
     primary_contact_at: Option<Duration>,
     silence_timer: SilenceTimer,
-    /// Since when each survey has shown that most voters have no primary that can commit.
+    /// When a survey first showed that most voters have no primary that can commit, if none has been seen since.
     primary_down_since: Option<Duration>,
+    /// Whether the last survey has shown that too.
+    is_primary_down: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -407,9 +409,15 @@ impl Shared {
         self.upstream.primary_contact_at = time;
     }
 
+    /// A survey that too few voters answer keeps the start of the outage.
     pub fn record_primary_outage(&mut self, now: Duration, is_down: bool) {
+        self.upstream.is_primary_down = is_down;
         let since = &mut self.upstream.primary_down_since;
-        *since = is_down.then(|| since.unwrap_or(now));
+        *since = since.or(is_down.then_some(now));
+    }
+
+    pub fn end_primary_outage(&mut self) {
+        self.upstream.primary_down_since = None;
     }
 
     pub fn record_seed_progress(&mut self, progress: SeedProgress) {
@@ -499,7 +507,8 @@ impl Shared {
     }
 
     pub fn get_primary_downtime(&self, now: Duration) -> Duration {
-        now.saturating_sub(self.upstream.primary_down_since.unwrap_or(now))
+        let since = (self.upstream.primary_down_since).filter(|_| self.upstream.is_primary_down);
+        now.saturating_sub(since.unwrap_or(now))
     }
 
     /// Returns the tracker of the lag, and that of the unconfirmed lag.

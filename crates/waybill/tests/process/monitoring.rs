@@ -135,10 +135,10 @@ fn readiness_follows_seeding_and_lag_while_health_stays() {
 #[test]
 fn followers_stay_ready_without_a_primary_while_they_are_a_majority() {
     let primary = Node::create_primary(&format!("{HTTP_OPTION} {ASYNCHRONOUS}"));
-    let arguments = format!(
-        "--follow {} {HTTP_OPTION} --ready-max-lag 1s",
-        primary.address
-    );
+    let config_file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&config_file, "ready-max-lag = '1h'").unwrap();
+    let (address, path) = (&primary.address, config_file.path().display());
+    let arguments = format!("--follow {address} {HTTP_OPTION} --config {path}");
     let followers = [(); 2].map(|()| {
         let mut follower = Node::new(Disk::create_plain(), &arguments);
         follower.spawn();
@@ -146,15 +146,25 @@ fn followers_stay_ready_without_a_primary_while_they_are_a_majority() {
     });
     for follower in &followers {
         wait_for_page(follower, "/status.json", 200, r#""voter_count":"3""#);
+        wait_for_page(follower, "/ready", 200, "ok");
     }
 
     primary.send_signal(rustix::process::Signal::STOP);
     for follower in &followers {
-        wait_for_page(follower, "/status.json", 200, "above 1s");
-        wait_for_page(follower, "/ready", 200, "ok");
+        // The time until the outage is confirmed counts as lag, and depends on the machine's load.
+        let mut connection = follower.connect();
+        wait_until("the lag no longer counts", || {
+            let lag_ms = connection.get_info_number("lag_ms");
+            std::fs::write(&config_file, format!("ready-max-lag = '{lag_ms}ms'")).unwrap();
+            assert_contains(&connection.execute("CONFIG RELOAD"), "applied");
+            wait_for_page(follower, "/status.json", 200, ", above ");
+            follower.fetch_page("/ready").status == 200
+        });
     }
     followers[1].send_signal(rustix::process::Signal::STOP);
-    wait_for_page(&followers[0], "/ready", 503, "above 1s");
+    wait_for_page(&followers[0], "/ready", 503, ", above ");
+    followers[1].send_signal(rustix::process::Signal::CONT);
+    wait_for_page(&followers[0], "/ready", 200, "ok");
 }
 
 #[test]
