@@ -270,7 +270,8 @@ fn is_refusal(error: &anyhow::Error) -> bool {
 
 /// Another node must not hide damage or a forked history, and no retry helps with the other errors.
 fn is_permanent(error: &anyhow::Error) -> bool {
-    is_corruption(error)
+    error.is::<crate::encryption::KeyMismatch>()
+        || is_corruption(error)
         || error.is::<HistoryConflict>()
         || error.is::<LeaseLost>()
         || matches!(

@@ -57,13 +57,13 @@ impl StartingFollower<'_> {
     /// Seeds an empty follower from the repository at `location`, and adds the archived frames that
     /// the upstream no longer has. Opens the repository only if one of those is needed. After an
     /// error or a crash, the follower can start as it is.
-    pub async fn catch_up(&self, location: &str) -> Result<()> {
+    pub async fn catch_up(&self, location: &str, key_file: Option<&Path>) -> Result<()> {
         let upstream = self.fetch_upstream().await?;
         let required_lsn = self.read_checkpoint_lsn()?;
         if required_lsn.is_some_and(|lsn| lsn >= upstream.start_lsn) {
             return Ok(());
         }
-        let repository = Repository::open(location).await?;
+        let repository = Repository::open(location, key_file).await?;
         let head = repository.require_head().await?;
         let database_id =
             (repository.read_database_id().await?).context("the repository is empty")?;

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::{GetOptions, GetRange, GetResultPayload};
 use tokio::task::spawn_blocking;
 use waybill_store::{
     Checkpoint, CheckpointFile, KeptFile, complete_checkpoint_file, resume_checkpoint_copy,
@@ -14,6 +13,7 @@ use waybill_store::{
 use waybill_vfs::{File, IoContext, OpenMode, SharedFileSystem, StorageError};
 
 use crate::Repository;
+use crate::object_contents::TableContents;
 use crate::objects::{Object, TableObject};
 use crate::planner::CompleteCheckpoint;
 
@@ -81,12 +81,7 @@ impl Download {
         offset: u64,
     ) -> Result<()> {
         let (object_path, path) = (object.get_path(), listing.get_partial_path(&self.directory));
-        let options =
-            GetOptions::new().with_range((offset > 0).then_some(GetRange::Offset(offset)));
-        let response = self
-            .repository
-            .get_object_with(&object_path, options)
-            .await?;
+        let contents = self.repository.open_table(&object_path, offset).await?;
         let mode = if offset == 0 {
             OpenMode::Create
         } else {
@@ -94,12 +89,11 @@ impl Download {
         };
         let file = (self.file_system.open(&path, mode)).context("create", &path)?;
         let mut writer = Writer { file, path, offset };
-        match response.payload {
-            // Its stream would change threads for every 8 KiB.
-            GetResultPayload::File(source, _) => {
+        match contents {
+            TableContents::File(source) => {
                 spawn_blocking(move || writer.copy_from(source)).await??;
             }
-            GetResultPayload::Stream(mut chunks) => loop {
+            TableContents::Stream(mut chunks) => loop {
                 let mut buffer = Vec::with_capacity(WRITE_BYTES);
                 while buffer.len() < WRITE_BYTES
                     && let Some(chunk) = chunks.try_next().await?

@@ -26,11 +26,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path as ObjectPath;
-use object_store::{GetOptions, GetResult, ObjectMeta, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStoreExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use waybill_engine::CheckpointPin;
@@ -39,6 +38,7 @@ use waybill_vfs::{SealedFormat, StorageError};
 use waybill_wal::{DatabaseId, FrameBatch, LogPosition, Lsn};
 
 use crate::RestorableRange;
+use crate::encryption::{EncryptionKey, KeyMismatch, check_key};
 use crate::file_receiver::{CheckpointDirectory, ReceivedFile};
 use crate::location::Location;
 use crate::objects::{CheckpointObject, LogObject, Object, TableKey, TableObject};
@@ -105,24 +105,32 @@ impl Listing<TableObject> {
 #[derive(Clone, Debug)]
 pub struct Repository {
     pub(crate) location: Location,
+    pub(crate) key: Option<Arc<EncryptionKey>>,
 }
 
 impl Repository {
     /// Opens `s3://BUCKET/PREFIX` with the `AWS_*` environment variables, or an existing directory.
-    pub async fn open(location: &str) -> Result<Self> {
+    /// An encrypted repository needs the file with its key.
+    pub async fn open(location: &str, key_file: Option<&Path>) -> Result<Self> {
+        let key = key_file.map(EncryptionKey::load).transpose()?.map(Arc::new);
         let location = Location::open(location).await?;
-        Ok(Self { location })
+        Ok(Self { location, key })
     }
 
     /// As [`Self::open`], but creates a missing directory. Its parent must exist.
-    pub async fn create(location: &str) -> Result<Self> {
+    pub async fn create(location: &str, key_file: Option<&Path>) -> Result<Self> {
         let path = Path::new(location);
         if !location.contains("://") && !path.exists() {
             std::fs::create_dir(path)
                 .and_then(|()| std::fs::File::open(path.join(".."))?.sync_all())
                 .with_context(|| format!("cannot create {location}"))?;
         }
-        Self::open(location).await
+        let repository = Self::open(location, key_file).await?;
+        // A backup itself retries or reports any other failure of this read.
+        match repository.read_database_id().await {
+            Err(error) if error.is::<KeyMismatch>() => Err(error),
+            _ => Ok(repository),
+        }
     }
 
     /// Returns what can be restored, judging by the manifests and by the names and lengths of objects.
@@ -168,7 +176,8 @@ impl Repository {
         excluded_paths: &HashSet<ObjectPath>,
     ) -> Result<Listing<T>> {
         let entries = self.location.store.list(Some(&T::PREFIX.into()));
-        collect_listing(entries, excluded_paths, |_| true).await
+        self.collect_listing(entries, excluded_paths, |_| true)
+            .await
     }
 
     /// As [`Self::list_objects`], for the log objects that start at or after `first_lsn`.
@@ -182,7 +191,8 @@ impl Repository {
             (self.location.store).list_with_offset(Some(&LogObject::PREFIX.into()), &offset);
         // Some S3 services ignore the offset.
         let is_selected = |object: &LogObject| object.first_lsn >= first_lsn;
-        collect_listing(entries, excluded_paths, is_selected).await
+        self.collect_listing(entries, excluded_paths, is_selected)
+            .await
     }
 
     /// Returns the newest upload of each file of `checkpoint` that has one. It keeps no other name
@@ -195,7 +205,10 @@ impl Repository {
         let keys: HashSet<_> = checkpoint.get_files().iter().map(TableKey::from).collect();
         let entries = self.location.store.list(Some(&TableObject::PREFIX.into()));
         let is_selected = |object: &TableObject| keys.contains(&object.key);
-        Ok((collect_listing(entries, excluded_paths, is_selected).await?).index_tables())
+        Ok((self
+            .collect_listing(entries, excluded_paths, is_selected)
+            .await?)
+            .index_tables())
     }
 
     /// Returns the verified frames of `object`.
@@ -229,7 +242,7 @@ impl Repository {
     ) -> Result<ReceivedFile> {
         let path = object.get_path();
         let mut file = directory.create_file(listing)?;
-        let mut chunks = self.get_object(&path).await?.into_stream();
+        let mut chunks = self.stream_table(&path).await?;
         while let Some(chunk) = chunks.try_next().await? {
             file.append_bytes(&chunk)?;
         }
@@ -247,6 +260,11 @@ impl Repository {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
             result => result?.bytes().await?,
         };
+        if [DATABASE, HEAD].contains(&path.as_ref()) {
+            check_key(self.key.as_deref(), &bytes, &RECORD_FORMAT.magic)?;
+        }
+        let length = bytes.len() as u64;
+        let bytes = self.decode_part(path, bytes, 0, length)?;
         let display_path = self.location.get_display_path(path);
         Ok(Some(
             match RECORD_FORMAT.unseal_any_version(&bytes, &display_path)? {
@@ -262,6 +280,7 @@ impl Repository {
         record: &impl Serialize,
     ) -> Result<()> {
         let bytes = RECORD_FORMAT.seal(&postcard::to_stdvec(record)?);
+        let bytes = self.encode_object(path, bytes);
         self.location.store.put(path, bytes.into()).await?;
         Ok(())
     }
@@ -291,25 +310,28 @@ impl Repository {
         StorageError::corrupt(&self.location.get_display_path(path), 0, reason.to_string()).into()
     }
 
-    async fn read_bytes(&self, path: &ObjectPath) -> Result<Bytes> {
-        Ok(self.get_object(path).await?.bytes().await?)
-    }
-
-    async fn get_object(&self, path: &ObjectPath) -> Result<GetResult> {
-        self.get_object_with(path, GetOptions::default()).await
-    }
-
-    pub(crate) async fn get_object_with(
+    async fn collect_listing<T: Object>(
         &self,
-        path: &ObjectPath,
-        options: GetOptions,
-    ) -> Result<GetResult> {
-        match self.location.store.get_opts(path, options).await {
-            Err(object_store::Error::NotFound { .. }) => {
-                Err(self.create_corruption_error(path, "the object is missing"))
+        mut entries: BoxStream<'_, object_store::Result<ObjectMeta>>,
+        excluded_paths: &HashSet<ObjectPath>,
+        is_selected: impl Fn(&T) -> bool,
+    ) -> Result<Listing<T>> {
+        let (mut objects, mut damaged) = (Vec::new(), Vec::new());
+        while let Some(entry) = entries.try_next().await? {
+            let object =
+                T::from_listing(&entry).filter(|_| !excluded_paths.contains(&entry.location));
+            match object.filter(&is_selected) {
+                Some(object)
+                    if object
+                        .get_length()
+                        .is_some_and(|length| self.get_stored_length(length) != entry.size) =>
+                {
+                    damaged.push((entry.location, entry.size));
+                }
+                object => objects.extend(object),
             }
-            result => Ok(result?),
         }
+        Ok(Listing { objects, damaged })
     }
 
     pub(crate) fn set_error_path(
@@ -322,26 +344,4 @@ impl Repository {
         }
         error.into()
     }
-}
-
-async fn collect_listing<T: Object>(
-    mut entries: BoxStream<'_, object_store::Result<ObjectMeta>>,
-    excluded_paths: &HashSet<ObjectPath>,
-    is_selected: impl Fn(&T) -> bool,
-) -> Result<Listing<T>> {
-    let (mut objects, mut damaged) = (Vec::new(), Vec::new());
-    while let Some(entry) = entries.try_next().await? {
-        let object = T::from_listing(&entry).filter(|_| !excluded_paths.contains(&entry.location));
-        match object.filter(&is_selected) {
-            Some(object)
-                if object
-                    .get_length()
-                    .is_some_and(|length| length != entry.size) =>
-            {
-                damaged.push((entry.location, entry.size));
-            }
-            object => objects.extend(object),
-        }
-    }
-    Ok(Listing { objects, damaged })
 }

@@ -78,7 +78,7 @@ mod tests {
     #[tokio::test]
     async fn simultaneous_restores_get_disjoint_ranges() {
         let directory = tempfile::tempdir().unwrap();
-        let repository = Repository::open(directory.path().to_str().unwrap()).await;
+        let repository = Repository::open(directory.path().to_str().unwrap(), None).await;
         let repository = repository.unwrap();
         let restores = (0..8).map(|_| reserve_lsns(&repository, TIME_US, TIME_US));
         let mut lsns = futures_util::future::try_join_all(restores).await.unwrap();

@@ -29,6 +29,7 @@ use crate::pins::RestorePin;
 use crate::planner::{CompleteCheckpoint, Planner, RestorePlan};
 use crate::repository::Head;
 use crate::reservations::reserve_lsns;
+use crate::row_download::download_rows;
 use crate::time_target::{find_last_commit, find_lsn_at_time};
 use crate::{Repository, convert_to_unix_us, format_unix_us, ignore_corruption, is_corruption};
 
@@ -320,8 +321,22 @@ impl<'a> Restore<'a> {
     async fn download_database(&self, plan: &RestorePlan, head: LogPosition) -> Result<()> {
         let complete = &plan.checkpoint;
         let path = self.directory.join(STORE_DIRECTORY_NAME);
-        let checkpoint = &complete.pin.checkpoint;
-        download_checkpoint(self.repository, complete, self.file_system, &path).await?;
+        let (repository, file_system) = (self.repository, self.file_system);
+        let mut checkpoint = None;
+        if let Some(RowSelection { prefix, .. }) = self.selection.filter(|it| !it.prefix.is_empty())
+        {
+            match download_rows(repository, complete, prefix, file_system, &path).await {
+                Ok(rows) => checkpoint = Some(rows),
+                // Some servers refuse a range.
+                Err(error) => {
+                    tracing::warn!("fetching whole table files instead of ranges: {error:#}")
+                }
+            }
+        }
+        if checkpoint.is_none() {
+            download_checkpoint(repository, complete, file_system, &path).await?;
+        }
+        let checkpoint = checkpoint.as_ref().unwrap_or(&complete.pin.checkpoint);
         self.download_log(plan, head).await?;
         // With a manifest, a later restore would verify the kept files again.
         Ok(install_checkpoint(self.file_system, &path, checkpoint)?)

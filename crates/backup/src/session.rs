@@ -537,7 +537,7 @@ mod tests {
     #[tokio::test]
     async fn finished_probe_replaces_silent_node_only_after_probe_delay() -> Result<()> {
         let directory = tempfile::tempdir()?;
-        let repository = Repository::create(directory.path().to_str().unwrap()).await?;
+        let repository = Repository::create(directory.path().to_str().unwrap(), None).await?;
         let silent_listener = std::net::TcpListener::bind("127.0.0.1:0")?;
         let address = silent_listener.local_addr()?.to_string();
         let sources = Sources {

@@ -142,6 +142,7 @@ impl Writer {
 
     pub async fn write_object(&self, object: &impl Object, bytes: Vec<u8>) -> Result<()> {
         let (store, path) = (&self.repository.location.upload_store, object.get_path());
+        let bytes = self.repository.encode_object(&path, bytes);
         store.put(&path, bytes.into()).await?;
         self.progress.record_progress();
         self.lease.record_upload();
@@ -156,25 +157,30 @@ impl Writer {
         cancellation: impl Future,
     ) -> Result<()> {
         let object = TableObject::new(file, self.create_upload_id());
+        let part_length = self.repository.get_part_capacity(PART_BYTES);
         let read_part = |offset: u64| {
-            let mut part = vec![0; PART_BYTES.min(file.length - offset) as usize];
+            let mut part = vec![0; part_length.min(file.length - offset) as usize];
             contents.read_exact_at(&mut part, offset).map(|()| part)
         };
-        if file.length <= PART_BYTES {
+        if file.length <= part_length {
             return self.write_object(&object, read_part(0)?).await;
         }
         let (store, path) = (&self.repository.location.upload_store, object.get_path());
         let mut upload: Box<dyn MultipartUpload> = store.put_multipart(&path).await?;
         let send_parts = async {
-            let parts = stream::iter((0..file.length).step_by(PART_BYTES as usize)).map(|offset| {
-                let sending = read_part(offset).map(|part| upload.put_part(part.into()));
-                async {
-                    sending?.await?;
-                    self.progress.record_progress();
-                    self.lease.record_upload();
-                    anyhow::Ok(())
-                }
-            });
+            let parts =
+                stream::iter((0..file.length).step_by(part_length as usize)).map(|offset| {
+                    let part = read_part(offset).map(|part| {
+                        (self.repository).encode_part(&path, part, offset, file.length)
+                    });
+                    let sending = part.map(|part| upload.put_part(part.into()));
+                    async {
+                        sending?.await?;
+                        self.progress.record_progress();
+                        self.lease.record_upload();
+                        anyhow::Ok(())
+                    }
+                });
             let parts = parts.buffer_unordered(MAX_CONCURRENT_PART_COUNT);
             parts.try_collect::<()>().await?;
             upload.complete().await?;

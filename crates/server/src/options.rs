@@ -63,6 +63,9 @@ pub struct ServeOptions {
     /// from this backup: a directory, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "LOCATION")]
     pub repository: Option<String>,
+    /// The key of --repository, if that is encrypted. The node's own files are not
+    #[arg(long, value_name = "FILE", requires = "repository")]
+    pub encryption_key_file: Option<PathBuf>,
     /// Keep this follower from becoming a voter
     #[arg(long, requires = "upstream")]
     pub no_vote: bool,

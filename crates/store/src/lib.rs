@@ -23,6 +23,7 @@ mod range_tombstones;
 mod read;
 mod repair;
 mod row_cache;
+mod row_selection;
 mod run;
 mod scrub;
 mod state;
@@ -43,6 +44,7 @@ pub use read::table_scanner::TableScanner;
 pub use read::view::{LOOKUP_BATCH_LENGTH, View};
 pub use repair::{Boundary, Repair, Salvage};
 pub use row_cache::{CachedQuery, CachedRows, RowCacheStatistics};
+pub use row_selection::CopiedFile;
 pub use store::{CacheUsage, Store, StoreStatistics, TableStatistics};
 pub use waybill_entry::{Concatenation, EntryValue, FoldedEntry, MergeOperator, MergeOutcome};
 pub use waybill_memtable::{

@@ -1,5 +1,6 @@
 //! What the subcommands that read a backup share.
 
+use std::path::PathBuf;
 use std::time::SystemTime;
 
 use chrono::DateTime;
@@ -7,6 +8,14 @@ use waybill_engine::DatabaseOptions;
 
 /// Bounds the memory of a replay. More would only save a few checkpoints.
 pub const MEMORY_LIMIT_BYTES: u64 = 1 << 30;
+
+#[derive(clap::Args)]
+pub struct KeyOption {
+    /// The key of an encrypted repository, as from `openssl rand -hex 32`. The first backup into a
+    /// repository decides whether it is encrypted.
+    #[arg(long, env = "WAYBILL_ENCRYPTION_KEY_FILE", value_name = "FILE")]
+    pub encryption_key_file: Option<PathBuf>,
+}
 
 pub fn get_replay_options() -> DatabaseOptions {
     DatabaseOptions {

@@ -16,6 +16,7 @@ use waybill_backup::{BackupOptions, Repository, Retention, run_backup};
 
 use crate::discovery::AddressOptions;
 use crate::ownership::reject_other_owner;
+use crate::repository_options::KeyOption;
 use crate::runtime::StopSignals;
 
 #[derive(Args)]
@@ -23,6 +24,8 @@ pub struct Options {
     /// A directory, or s3://BUCKET/PREFIX with the AWS_* environment variables.
     #[arg(long, env = "WAYBILL_REPOSITORY", value_name = "LOCATION")]
     repository: String,
+    #[command(flatten)]
+    key: KeyOption,
     /// Keep archiving the log and taking checkpoints until SIGINT or SIGTERM.
     #[arg(long)]
     continuous: bool,
@@ -59,7 +62,11 @@ pub async fn run(options: Options) -> Result<ExitCode> {
     umask(Mode::RWXG | Mode::RWXO);
     reject_other_owner(options.repository.as_ref(), "database")?;
     let (sources, rediscover_nodes) = options.nodes.watch_sources().await?;
-    let repository = Repository::create(&options.repository).await?;
+    let repository = Repository::create(
+        &options.repository,
+        options.key.encryption_key_file.as_deref(),
+    )
+    .await?;
     let rediscovery = async {
         // The backup itself retries or reports a failure of this read.
         let database_id = repository.read_database_id().await.ok().flatten();

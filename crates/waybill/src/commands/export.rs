@@ -15,7 +15,7 @@ use waybill_transfer::{ExportOptions, export_tables};
 use super::import::print_report;
 use crate::archived_state::ArchivedState;
 use crate::freshness::ReaderOptions;
-use crate::repository_options::parse_time;
+use crate::repository_options::{KeyOption, parse_time};
 use crate::runtime::StopSignals;
 
 const TEMPLATE: &str = "{spinner} {human_pos} rows, {elapsed}";
@@ -24,9 +24,11 @@ const TEMPLATE: &str = "{spinner} {human_pos} rows, {elapsed}";
 pub struct Options {
     #[command(flatten)]
     export: ExportOptions,
-    /// Export from this backup instead of a node. It fetches only the table files with such rows.
+    /// Export from this backup instead of a node. Of its table files, it fetches only the selected rows.
     #[arg(long, value_name = "LOCATION")]
     repository: Option<String>,
+    #[command(flatten)]
+    key: KeyOption,
     /// Export the rows as they were at the last commit at or below this LSN [default: the end of the backup]
     #[arg(long, requires = "repository")]
     lsn: Option<u64>,
@@ -44,7 +46,7 @@ pub async fn run(mut options: Options) -> Result<ExitCode> {
     let Some(location) = &options.repository else {
         return write_tables(&options.nodes.connect_client().await?, &options.export).await;
     };
-    let repository = Repository::open(location).await?;
+    let repository = Repository::open(location, options.key.encryption_key_file.as_deref()).await?;
     let target = RestoreTarget::new(options.lsn, options.time);
     let spool_directory = options.spool_directory.unwrap_or_else(std::env::temp_dir);
     let export = async {

@@ -11,7 +11,7 @@ use clap::Args;
 use waybill_backup::{Repository, RestoreTarget, restore_database};
 use waybill_vfs::{OsFileSystem, SharedFileSystem};
 
-use crate::repository_options::{get_replay_options, parse_time};
+use crate::repository_options::{KeyOption, get_replay_options, parse_time};
 use crate::supervisor::reject_cluster_directory;
 
 #[derive(Args)]
@@ -19,6 +19,8 @@ pub struct Options {
     /// A directory, or s3://BUCKET/PREFIX with the AWS_* environment variables.
     #[arg(long, env = "WAYBILL_REPOSITORY", value_name = "LOCATION")]
     repository: String,
+    #[command(flatten)]
+    key: KeyOption,
     /// The directory of the new primary. It must not hold a database.
     #[arg(long = "data-dir", env = "WAYBILL_DATA_DIR", value_name = "DIR")]
     #[arg(required_unless_present = "list")]
@@ -35,7 +37,11 @@ pub struct Options {
 }
 
 pub async fn run(options: Options) -> Result<ExitCode> {
-    let repository = Repository::open(&options.repository).await?;
+    let repository = Repository::open(
+        &options.repository,
+        options.key.encryption_key_file.as_deref(),
+    )
+    .await?;
     let Some(directory) = options.data_directory.filter(|_| !options.list) else {
         for range in repository.list_ranges().await? {
             writeln!(io::stdout(), "{range}")?;

@@ -54,7 +54,10 @@ fn catch_up_from_repository(
         connector,
         options: database_options,
     };
-    let catch_up = || Runtime::new()?.block_on(follower.catch_up(location));
+    let catch_up = || {
+        Runtime::new()?
+            .block_on(follower.catch_up(location, options.encryption_key_file.as_deref()))
+    };
     if let Err(error) = catch_up() {
         tracing::warn!("starting without --repository: {error:#}");
     }
@@ -64,7 +67,13 @@ fn check_repository_is_empty(options: &Options) -> Result<()> {
     let Some(location) = &options.repository else {
         return Ok(());
     };
-    let read = async { Repository::open(location).await?.read_database_id().await };
+    let key_file = options.encryption_key_file.as_deref();
+    let read = async {
+        Repository::open(location, key_file)
+            .await?
+            .read_database_id()
+            .await
+    };
     let database_id = (Runtime::new()?.block_on(read)).context("--repository cannot be read")?;
     ensure!(
         database_id.is_none(),

@@ -4,6 +4,7 @@ mod catch_up;
 mod clock_steps;
 mod costs;
 mod credentials;
+mod encryption;
 mod failures;
 mod history;
 mod lsn_gaps;

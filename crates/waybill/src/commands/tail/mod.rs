@@ -23,7 +23,7 @@ use self::cursor::{Cursor, SelectionId, get_selection_id};
 use self::lines::LineWriter;
 use self::snapshot::print_snapshot;
 use crate::freshness::ReaderOptions;
-use crate::repository_options::parse_time;
+use crate::repository_options::{KeyOption, parse_time};
 use crate::runtime::{StopSignals, run_to_completion};
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -64,6 +64,8 @@ pub struct Options {
     /// Print the changes in this backup instead of a node's, by default all, and exit at its end.
     #[arg(long, value_name = "LOCATION", conflicts_with = "snapshot")]
     repository: Option<String>,
+    #[command(flatten)]
+    key: KeyOption,
     /// Start with the first archived commit after this RFC 3339 time.
     #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "repository", conflicts_with = "after")]
     since: Option<SystemTime>,
@@ -166,7 +168,13 @@ async fn open_live_feed(options: &Options) -> Result<PageSource> {
 async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Result<()> {
     let open_source = async {
         match &options.repository {
-            Some(location) => open_archive(&Repository::open(location).await?, &options).await,
+            Some(location) => {
+                open_archive(
+                    &Repository::open(location, options.key.encryption_key_file.as_deref()).await?,
+                    &options,
+                )
+                .await
+            }
             None => open_live_feed(&options).await,
         }
     };

@@ -185,15 +185,15 @@ fn export_from_a_backup_equals_the_export_of_that_time() {
 }
 
 #[test]
-fn export_from_a_backup_fetches_only_the_table_files_with_its_rows() {
+fn export_from_a_backup_fetches_only_the_blocks_with_its_rows() {
     let (repository, primary) = (Repository::create(), Node::create_primary(""));
     let mut connection = primary.connect();
     connection.execute_for_number("TABLE.CREATE u s TEXT");
     connection.put_rows("large/", 1000);
     let puts = generate_puts("small/", 1000).replace("PUT t ", "PUT u ");
     connection.execute_for_number(&format!("COMMIT - {puts}"));
-    connection.execute_for_number("DB.CHECKPOINT");
     connection.put_rows("small/", 1);
+    connection.execute_for_number("DB.CHECKPOINT");
     repository.back_up(&primary, "");
     for path in repository.list_objects("tables") {
         if path.metadata().unwrap().len() > 100_000 {
@@ -202,5 +202,7 @@ fn export_from_a_backup_fetches_only_the_table_files_with_its_rows() {
     }
     let output = run_on_archive(&repository, "export t --prefix small/").expect_status(0);
     assert_contains(&output.stdout, "small/00000");
-    run_on_archive(&repository, "export t").expect_status(3);
+    for selection in ["t", "t --prefix large/"] {
+        run_on_archive(&repository, &format!("export {selection}")).expect_status(3);
+    }
 }

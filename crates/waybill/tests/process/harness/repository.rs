@@ -46,6 +46,8 @@ pub struct Repository {
     pub directory: TempDir,
     /// The location on the S3 server.
     pub url: String,
+    /// Every command gets it as its key of the repository.
+    pub key_file: Option<PathBuf>,
     backup_log: NamedTempFile,
 }
 
@@ -56,6 +58,7 @@ impl Repository {
             server: None,
             directory,
             url: "s3://bucket/ledger".to_owned(),
+            key_file: None,
             backup_log: NamedTempFile::new().unwrap(),
         }
     }
@@ -123,6 +126,8 @@ impl Repository {
             ]),
             None => command.arg(self.directory.path()),
         };
+        let key_file = self.key_file.iter();
+        command.envs(key_file.map(|path| ("WAYBILL_ENCRYPTION_KEY_FILE", path)));
         command
     }
 
