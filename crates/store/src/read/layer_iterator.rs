@@ -156,34 +156,60 @@ impl<'a> LayerIterator<'a> {
         }
     }
 
-    /// Returns the farthest file boundary before `limit_key` up to which all entries from the current
-    /// one on have a version below `expiry_lsn`.
-    pub fn find_expired_boundary(
+    /// Returns `limit_key`, or the end of the consecutive files with only versions below `expiry_lsn`
+    /// if that is nearer. Returns `None` unless the current entry is in such a file.
+    pub fn find_expired_boundary<'b>(
         &self,
-        layers: &'a [Layer],
+        layers: &'b [Layer],
         expiry_lsn: u64,
-        limit_key: Option<&[u8]>,
-    ) -> Option<&'a [u8]> {
-        let Layer::Run(run) = &layers[self.layer_index] else {
-            return None;
-        };
-        let index = run.find_file_index(AbbreviatedKey::new(self.get_key()));
+        limit_key: Option<&'b [u8]>,
+    ) -> Option<&'b [u8]> {
+        let run = layers[self.layer_index].as_run()?;
+        let mut index = run.find_file_index(AbbreviatedKey::new(self.get_key()));
         let is_expired = |file: &&Arc<TableFile>| file.record.max_version < expiry_lsn;
-        if self.options.reverse {
-            let files = run.files[..=index].iter().rev().take_while(is_expired);
-            (files.map(|file| file.get_first_key()))
-                .take_while(|&key| limit_key.is_none_or(|limit_key| key > limit_key))
-                .last()
-        } else {
-            let files = run.files[index..].iter().take_while(is_expired);
-            (files.map(|file| file.get_last_key()))
-                .take_while(|&key| limit_key.is_none_or(|limit_key| key < limit_key))
-                .last()
+        let mut boundary = None;
+        while let Some(file) = run.files.get(index).filter(is_expired) {
+            let (key, step) = match self.options.reverse {
+                true => (file.get_first_key(), -1),
+                false => (file.get_last_key(), 1),
+            };
+            if limit_key.is_some_and(|limit_key| !self.precedes(key, limit_key)) {
+                return limit_key;
+            }
+            (boundary, index) = (Some(key), index.wrapping_add_signed(step));
+        }
+        boundary
+    }
+
+    fn precedes(&self, left: &[u8], right: &[u8]) -> bool {
+        match self.options.reverse {
+            true => left > right,
+            false => left < right,
         }
     }
 
+    /// Passes the entries of a run that precede `key`. Returns whether an entry follows.
+    pub fn seek_in_run(&mut self, layers: &'a [Layer], key: &[u8]) -> Result<bool, ReadError> {
+        if !self.precedes(self.get_key(), key) {
+            return Ok(true);
+        }
+        let (mut options, successor) = (self.options, [key, &[0]].concat());
+        match options.reverse {
+            true => options.range.upper = Some(&successor),
+            false => options.range.lower = key,
+        }
+        if options.range.is_empty() {
+            return Ok(false);
+        }
+        let run = layers[self.layer_index]
+            .as_run()
+            .expect("the layer is a run");
+        self.cursor = LayerCursor::Run(run_to_completion(RunCursor::open(run, &options))?);
+        Ok(self.load_abbreviation())
+    }
+
     /// Moves on to the first entry at or after `key`, or in reverse before it. Returns whether there is one.
-    pub fn seek(&mut self, layers: &'a [Layer], key: &'a [u8]) -> Result<bool, ReadError> {
+    fn seek(&mut self, layers: &'a [Layer], key: &'a [u8]) -> Result<bool, ReadError> {
         let mut options = self.options;
         match options.reverse {
             true => options.range.upper = Some(key),

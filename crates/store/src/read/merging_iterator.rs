@@ -18,7 +18,9 @@ use crate::read::tombstone_spans::SpanFinder;
 
 /// The number of deleted entries after which a scan in [`IoMode::CacheOnly`] returns `WouldBlock`.
 const MAX_CACHE_ONLY_SKIP_COUNT: u64 = 2048;
-/// The most deleted entries between two searches for expired files.
+/// A search for expired files follows this many consecutive expired entries, which cost about one
+/// seek, and then each doubling of that count up to the interval.
+const MIN_EXPIRED_COUNT_FOR_SEARCH: u64 = 8;
 const EXPIRED_FILE_SEARCH_INTERVAL: u64 = 256;
 
 /// The position of an iterator in the range tombstones of one layer.
@@ -228,22 +230,40 @@ impl<'a> MergingIterator<'a> {
         }
     }
 
-    /// Now and then, moves the current source past its files whose entries are all below
-    /// `expiry_lsn`. It stops before the key of any other source, which may be an operand that needs
-    /// its expired base. So the iterator must have all its sources.
-    pub fn skip_expired_files(&mut self, expiry_lsn: u64) -> Result<(), ReadError> {
-        let count = self.skip_count;
-        let is_due = count.is_power_of_two() || count.is_multiple_of(EXPIRED_FILE_SEARCH_INTERVAL);
-        let Some((&current, others)) = self.order.split_last().filter(|_| is_due) else {
+    /// Now and then, moves the sources that are in files with only expired entries up to the nearest
+    /// key that may be live. They stop at that key, whose operand may need its expired base. So the
+    /// iterator must have all its sources. It has just passed `expired_count` entries in a row.
+    pub fn skip_expired_files(
+        &mut self,
+        expiry_lsn: u64,
+        expired_count: u64,
+    ) -> Result<(), ReadError> {
+        let is_due = expired_count >= MIN_EXPIRED_COUNT_FOR_SEARCH
+            && (expired_count.is_power_of_two()
+                || expired_count.is_multiple_of(EXPIRED_FILE_SEARCH_INTERVAL));
+        if !is_due {
+            return Ok(());
+        }
+        let find_boundary = |index: usize, limit_key| {
+            self.sources[index].find_expired_boundary(self.layers, expiry_lsn, limit_key)
+        };
+        let may_be_live =
+            |&index: &usize| find_boundary(index, Some(self.sources[index].get_key())).is_none();
+        let live_rank = self.order.iter().rposition(may_be_live);
+        let first_expired_rank = live_rank.map_or(0, |rank| rank + 1);
+        let mut limit_key = live_rank.map(|rank| self.sources[self.order[rank]].get_key());
+        for &index in &self.order[first_expired_rank..] {
+            limit_key = find_boundary(index, limit_key);
+        }
+        let Some(key) = limit_key.filter(|_| first_expired_rank < self.order.len()) else {
             return Ok(());
         };
-        let limit_key = others.last().map(|&next| self.sources[next].get_key());
-        let source = &self.sources[current];
-        if let Some(key) = source.find_expired_boundary(self.layers, expiry_lsn, limit_key) {
-            self.span_finder.end_span();
-            self.order.pop();
-            if self.sources[current].seek(self.layers, key)? {
-                self.enqueue_source(current);
+        let key = key.to_vec();
+        self.span_finder.end_span();
+        self.leading_source = None;
+        for index in Vec::from_iter(self.order.drain(first_expired_rank..)) {
+            if self.sources[index].seek_in_run(self.layers, &key)? {
+                self.enqueue_source(index);
             }
         }
         Ok(())

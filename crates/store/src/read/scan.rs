@@ -85,6 +85,7 @@ pub(crate) async fn scan_layers<'a>(
     let prefix_length = prefix.map_or(0, |prefix| prefix.get_bytes().len());
 
     let mut iterator = MergingIterator::without_sources(layers, options);
+    let mut expired_count = 0;
     loop {
         if let Some(max_suffix) = unopened.last().map(UnopenedLayer::get_max_suffix)
             && (max_suffix.zip(iterator.get_entry())).is_none_or(|(max_suffix, entry)| {
@@ -128,8 +129,9 @@ pub(crate) async fn scan_layers<'a>(
             None => iterator.count_skipped_entry()?,
         }
         iterator.pass_key()?;
+        expired_count = if is_expired { expired_count + 1 } else { 0 };
         if is_expired && unopened.is_empty() {
-            iterator.skip_expired_files(expiry_lsn)?;
+            iterator.skip_expired_files(expiry_lsn, expired_count)?;
         }
     }
     Ok(iterator.span_finder.take_spans())

@@ -1,6 +1,8 @@
 //! The disk space and the written bytes of tables whose rows expire.
 
-use waybill_store::{EntryValue, IoMode, ReadError, ScanOptions};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use waybill_store::{EntryValue, IoMode, ReadError, ScanOptions, StoreOptions};
 
 use crate::compaction::{checkpoint_and_compact, scatter_indexes};
 use crate::fixture::*;
@@ -141,11 +143,67 @@ fn scan_passes_expired_rows_in_files_with_live_ones() {
     assert_scan_passes_expired_rows(true);
 }
 
-/// Open bug: `journal/bug-scan-steps-over-expired-files.md`.
 #[test]
-#[should_panic(expected = "the scan steps over the expired rows")]
 fn scan_passes_expired_rows_between_the_keys_of_another_run() {
     assert_scan_passes_expired_rows(false);
+}
+
+#[test]
+fn scan_passes_interleaved_expired_runs_and_finds_every_live_row() {
+    const ROW_COUNT: u64 = 9000;
+    for seed in 0..12 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let options = StoreOptions {
+            file_bytes: random.random_range(4000..80_000),
+            ..create_options()
+        };
+        let mut fixture = Fixture::with_table(options, TABLE_OPTIONS);
+        for offset in 0..3 {
+            fixture.put_rows((offset..ROW_COUNT).step_by(3));
+            fixture.complete_checkpoint();
+        }
+        let expiry_lsn = fixture.lsn + 1;
+        for round in 0..2 {
+            for _ in 0..random.random_range(0..15) {
+                let key = format_key(random.random_range(0..ROW_COUNT));
+                let values = [EntryValue::Merge(&b"+"[..]), EntryValue::Put(b"new")];
+                fixture.lsn += 1;
+                fixture.write_entry(TABLE, &key, values[random.random_range(0..2)]);
+            }
+            if round == 0 {
+                fixture.complete_checkpoint();
+            }
+        }
+        let unexpired_view = {
+            fixture.publish();
+            fixture.store.get_view()
+        };
+        fixture.expire_rows(TABLE, expiry_lsn);
+        fixture.publish();
+        // A block enters the cache at its second read.
+        (0..2).for_each(|_| drop(scan_table(&unexpired_view, TABLE).unwrap()));
+        for is_reverse in [false, true, false, true] {
+            let (lower, upper) = (
+                random.random_range(0..3000),
+                random.random_range(6000..9100),
+            );
+            let (lower, upper) = (format_key(lower), format_key(upper));
+            let mut expected = list_model_rows(&fixture.model, TABLE);
+            expected.retain(|(key, ..)| (&lower..&upper).contains(&key));
+            if is_reverse {
+                expected.reverse();
+            }
+            let options = ScanOptions {
+                lower: &lower,
+                upper: Some(&upper),
+                is_reverse,
+                ..ScanOptions::ALL
+            };
+            // A scan without the disk gives up after 2,048 deleted entries.
+            let rows = scan_rows(&fixture.store.get_view(), TABLE, options, IoMode::CacheOnly);
+            assert_eq!(rows.unwrap(), expected, "seed={seed}");
+        }
+    }
 }
 
 fn import_operands(fixture: &mut Fixture, indexes: impl IntoIterator<Item = u64>) {
