@@ -22,7 +22,15 @@ A short run counts its import and the merge of its preload too high. The floors 
 | Merges | 171 to 216 | 59 to 103 | 0 in 2 minutes | One merge per byte up to 30 GB per table |
 | **Five nodes** | **4,155; 4,396** | **2,839** | 1,550 | |
 
-**The target of 2.2 kB is missed.** One log and one flush per node, in today's encodings, are 2.25 kB without a merge or a padding byte.
+**The target of 2.2 kB is missed.** One log and one flush per node, in today's encodings, are 2.25 kB without a merge or a padding byte. What remains, by estimate for five nodes:
+
+| Not built | Would save | Why not |
+|---|--:|---|
+| An entropy code for the values in table files | 290 | Only random text of a small alphabet gains, and each uncached read pays |
+| A code for the keys in table files | 250 | A new format, whose searches must decode what they now compare in place |
+| A ratio of 22.5 | 250 | It only moves the first merge out of a run of two minutes |
+| Shorter records of commit ids | 40 | A shorter hash can collide |
+| An import's rows written only as tables | 90 | The log must hold them for followers, feeds and backups |
 
 ## What each change gained
 
@@ -49,6 +57,8 @@ The first version gave bulk requests 1.2 times the rate at which commits fill th
 The node now measures that ratio. Flushes get 1.75 times what they need, and each running merge adds that need once.
 
 - **Imports do not count.** The prototype followed the log's rate, and so flushed fastest while an import's log was also being written five times.
+- **Unfinished work does.** Beside a light load the rate is 17 MB/s, at which the 300 spills of an import of 100 GB would by calculation be merged in 100 minutes, and a dropped terabyte freed in two hours.
+  So such work adds the rate that would end it in two minutes. That is 11 MB/s for a regular merge, and leaves one of 50 GB only the idle time.
 - **Cold scans do.** Their surplus reads raise the rate as much as they pay for merges. Otherwise a follower with few commits would merge at 20 MB/s while its reads wait.
 - **Rejected: subtracting an import's log rate** ("Add a switch that lowers the bulk rate by an import's log rate"). In two runs each, the p99 during the import was 15 to 19 ms with it, and 14 to 25 without. The postponed flush then ran faster.
 
@@ -93,7 +103,7 @@ A merge of 15 flushes releases 2 GB of input at its end, so more obsolete files 
 ## Does the backlog stay bounded?
 
 One node at `--memory-limit 512MiB` on tmpfs, for 16 minutes: 5 million shipments, `--mix recent --retention 200`, 60,000 commits/s, and 80 MB of import per minute. Other jobs starved it of CPU time for five minutes,
-and it then caught up at 126,000/s. Its files levelled off at 4.4 to 5.4 GB, ten times its memory. The largest table had 19 to 42 runs, without a trend, and the peak memory was 477 MiB. The hour at 150,000/s was not run here.
+and it then caught up at 126,000/s. Its files levelled off at 4.4 to 5.4 GB, ten times its memory. The largest table had 19 to 50 runs, without a trend, and the peak memory was 477 MiB. Every answer was right, and every window missed the latency limits. The hour at 150,000/s was not run here.
 
 ## What binds now: the host's write cache
 

@@ -17,6 +17,9 @@ const MIN_LIMITED_BYTES_PER_SECOND: f64 = 1e6;
 /// Flushes get this multiple of the rate that they need, and so end before the next one is due. Each
 /// running merge adds that rate once, because each level of merges rewrites the flushed bytes once.
 const FLUSH_RATE_FACTOR: f64 = 1.75;
+/// Unfinished work adds the rate that would end it in this time. The merges and removals that follow a
+/// large import or deletion would otherwise take hours beside a light load.
+const UNFINISHED_WORK_SECONDS: f64 = 120.0;
 /// Above this insert rate, a second write of the log costs a sync more than its file system metadata.
 const MAX_ZERO_FILLING_BYTES_PER_SECOND: f64 = 32e6;
 /// From this pressure on, bulk requests no longer take turns. On a saturated device, one request at
@@ -121,6 +124,7 @@ impl Database {
     fn estimate_table_write_rate(&self, insert_rate: f64) -> f64 {
         let factor = FLUSH_RATE_FACTOR + self.store.count_running_merges() as f64;
         factor * insert_rate * self.store.estimate_flush_ratio()
+            + self.store.get_unfinished_work_bytes() as f64 / UNFINISHED_WORK_SECONDS
     }
 
     /// Only a node whose syncs delay replies, and whose disk has room, writes a new segment twice.

@@ -127,6 +127,16 @@ impl<S> Store<S> {
         self.compactor.running_step_count.load(Ordering::Relaxed)
     }
 
+    /// Returns the bytes that unfinished merges have yet to read, and those of the obsolete files
+    /// that are to be removed.
+    pub fn get_unfinished_work_bytes(&self) -> u64 {
+        let checkpoint = self.get_checkpoint();
+        let runs = checkpoint.tables.values().flat_map(|table| &table.runs);
+        let inputs = runs.filter(|run| run.record.start_key.is_some());
+        inputs.map(|run| run.totals.length).sum::<u64>()
+            + (self.directory.get_spare_bytes()).saturating_sub(self.options.spare_bytes)
+    }
+
     /// Makes running and later compactions return early, for a shutdown.
     pub fn interrupt(&self) {
         self.compactor.is_interrupted.store(true, Ordering::Relaxed);

@@ -222,6 +222,10 @@ impl Directory {
         })
     }
 
+    pub fn get_spare_bytes(&self) -> u64 {
+        self.spares.lock().get_total_bytes()
+    }
+
     /// Removes one spare if they exceed `budget_bytes`. Returns whether it did.
     pub fn remove_excess_spare(&self, budget_bytes: u64) -> Result<bool> {
         let Some(number) = self.spares.lock().take_excess(budget_bytes) else {

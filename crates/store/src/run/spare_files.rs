@@ -23,9 +23,13 @@ impl SpareFiles {
         self.0.take(&spare).map(|(_, number)| number)
     }
 
+    pub fn get_total_bytes(&self) -> u64 {
+        self.0.iter().map(|spare| spare.0).sum()
+    }
+
     /// Takes the oldest spare if all of them together exceed `budget_bytes`.
     pub fn take_excess(&mut self, budget_bytes: u64) -> Option<u64> {
-        if self.0.iter().map(|spare| spare.0).sum::<u64>() <= budget_bytes {
+        if self.get_total_bytes() <= budget_bytes {
             return None;
         }
         let spare = *self.0.iter().min_by_key(|spare| spare.1)?;

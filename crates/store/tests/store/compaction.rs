@@ -115,6 +115,30 @@ fn newer_runs_are_merged_while_large_merge_is_unfinished() {
 }
 
 #[test]
+fn unfinished_work_is_the_rest_of_a_merge_and_the_excess_of_obsolete_files() {
+    let options = StoreOptions {
+        spare_bytes: 1,
+        ..create_options()
+    };
+    let mut fixture = Fixture::with_table(options, TABLE_OPTIONS);
+    for round in 0..4 {
+        fixture.put_rows(scatter_indexes(round, 4000));
+        fixture.complete_checkpoint();
+    }
+    let file_bytes = fixture.store.get_file_bytes();
+    assert_eq!(fixture.store.get_unfinished_work_bytes(), 0);
+    while fixture.store.get_statistics().compacted_bytes == 0 {
+        assert!(fixture.store.run_compaction().unwrap());
+    }
+    assert!(fixture.store.get_unfinished_work_bytes() > file_bytes / 2);
+    fixture.run_compactions();
+    assert_eq!(fixture.store.get_unfinished_work_bytes(), 0);
+    fixture.drop_table(TABLE);
+    fixture.complete_checkpoint();
+    assert!(fixture.store.get_unfinished_work_bytes() > file_bytes / 2);
+}
+
+#[test]
 fn interrupt_stops_compaction() {
     let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
     for _ in 0..4 {
