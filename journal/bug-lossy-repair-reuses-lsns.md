@@ -33,6 +33,7 @@ A primary that is still running holds all commits, so a switchover skips nothing
 If the line is not ahead of the log, or is beyond 2^52, the clock is wrong, and the epoch skips 2^24 per term instead. So does the first start after an upgrade, whose node file has no time.
 
 **What no node can detect.** If the clock is set back with the disk, the process reads the same bytes, answers and time as the first start from that image did, and has nothing to choose another LSN by.
+An image from between `init` and the first start looks like a new database, which begins at LSN 1. A restore stores its own LSN and time, so an image of its result is covered.
 
 **Two consequences.** A backup that held the lost commits was the only witness of such a rollback, and refused the node because it had other frames at those LSNs. With the gap it took the rollback for a promotion and went on,
 which two existing tests showed. It now refuses archived frames inside the gap of an election. A gap of 2^40 or more, after 13 days of uptime, is rounded up to a multiple of 2^24 to tell it from a jump.

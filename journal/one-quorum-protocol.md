@@ -74,7 +74,8 @@ The directed tests, ported by another engineer (a model), found about 20 defects
 - With k = 0 and other voters, the primary's lag is no longer 0, and that of a follower is about 50 ms higher when idle.
 - Five voters with k = 1 commit on three, not two.
 - **The code did not shrink as planned.** The review estimated 4,100 lines deleted and 900 added. The election code, node state and node file lost 5,194 lines and gained 5,250. The rules above for k = 0 took most of the saving; named
-  transitions, wait reasons, zones and `READ LATEST` took the rest. Giving up the old-disk guarantees for k = 0 with more than two nodes would remove `leader/followers.rs` and much of `support.rs`.
+  transitions, wait reasons, zones and `READ LATEST` took the rest. Giving up the old-disk guarantees for k = 0 with more than two nodes would remove `leader/followers.rs` and much of `support/`.
+  A later search found no unused function and one repeated run of seven lines. The mark for lost frames looks redundant beside [the clock's gap](bug-lossy-repair-reuses-lsns.md#the-lsns-of-a-rollback), but it needs no clock, and its jump tells clients and backups of the loss.
 - Frames that a primary of 0.2.0 logged have no LSN range. If it was cut off with uncommitted frames before the upgrade, and is then forced without a majority, they can share LSNs with those of its lost successor.
   No node can detect that. In one history the successor has received and committed those frames, and in the other it has logged different ones at their LSNs. The survivor has the same disk in both, and gets the same `MINLSN`.
   To answer it is wrong in the second. To discard the frames loses acknowledged commits that a supporter holds in the first, and to keep them but answer `DIVERGED` makes each feed consumer undo them there. So they stay.

@@ -166,7 +166,7 @@ async fn run_restore(
         now_us,
     )?;
     let path = &plan.path;
-    let primary = NewPrimary::resume(
+    let mut primary = NewPrimary::resume(
         restore.file_system,
         restore.directory,
         NodeId(rand::random()),
@@ -186,6 +186,7 @@ async fn run_restore(
     match result.await {
         Ok((commit_lsn, term, jump_lsn, commit)) => {
             let database_id = restore.database_id;
+            primary.set_epoch_start(jump_lsn, now_us);
             primary.finish(database_id, term)?;
             Ok(RestoreReport {
                 database_id,

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use waybill_engine::{LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME};
 use waybill_vfs::{IoContext, SharedFileSystem, StorageError};
-use waybill_wal::DatabaseId;
+use waybill_wal::{DatabaseId, Lsn};
 
 use crate::directory::{
     DirectoryLock, SEED_DAMAGED_DIRECTORY, SEED_LOG_DIRECTORY, SEED_STORE_DIRECTORY,
@@ -68,6 +68,12 @@ impl NewPrimary {
         [STORE_DIRECTORY_NAME, LOG_DIRECTORY_NAME]
             .into_iter()
             .try_for_each(|name| remove_subdirectory(&*self.file_system, &self.directory, name))
+    }
+
+    /// Records that the history continues at `lsn` from `unix_time_us` on. Each start from this state
+    /// of the directory then gets other LSNs.
+    pub fn set_epoch_start(&mut self, lsn: Lsn, unix_time_us: u64) {
+        self.record.extension.epoch_start = Some((lsn, unix_time_us));
     }
 
     /// Declares the database complete. `term` must not be below that of its last epoch.

@@ -38,11 +38,12 @@ pub(in crate::failover) fn choose_epoch_lsn(
         .max();
     if !needs_jump(support, mandate) {
         let election_lsn = get_election_lsn(last.lsn, last.term, term);
+        let restart_lsn = unreached_lsn.map(|lsn| get_restart_lsn(last.lsn, lsn));
         return Ok(match support.get_membership().is_synchronous() {
-            _ if support.is_first_epoch() => last.lsn + 1,
+            _ if support.is_first_epoch() => restart_lsn.unwrap_or(last.lsn + 1),
             true => election_lsn,
             false if support.list_restarted_primaries().next().is_none() => last.lsn + 1,
-            false => unreached_lsn.map_or(election_lsn, |lsn| get_restart_lsn(last.lsn, lsn)),
+            false => restart_lsn.unwrap_or(election_lsn),
         });
     }
     // A history that the supporters do not know may have jumped from about the same LSN.

@@ -285,3 +285,19 @@ fn retention_keeps_checkpoint_whose_successor_is_damaged() {
         repository.assert_restores(&state);
     }
 }
+
+#[test]
+fn rollback_to_before_the_first_start_of_a_restore_reuses_no_lsn() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    repository.back_up(&primary, "");
+    let (output, restored) = repository.run_restore("");
+    output.expect_status(0);
+    let mut lsns = Vec::new();
+    for _ in 0..2 {
+        let mut node = Node::new(restored.disk.take_snapshot(), "");
+        node.start();
+        lsns.push(node.connect().put_rows("a/", 1));
+        let reply = (node.connect()).execute(&format!("READ MINLSN {} GET t a", lsns[0]));
+        assert_eq!(reply.contains("DIVERGED"), lsns.len() == 2, "{reply}");
+    }
+}

@@ -1,6 +1,10 @@
 //! Decides whether the nodes that support a candidate suffice to make it the primary. The same
 //! functions judge the answers to a survey and the votes.
 
+mod followers;
+mod logs;
+mod old_disks;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +16,7 @@ use super::quorum::{
 };
 use super::{Context, PromoteOptions};
 use crate::log_view::get_accepted_loss_term;
-use crate::protocol::{LogRank, MemberState, find_epoch_end};
+use crate::protocol::{LogRank, MemberState};
 use crate::wait::{format_loss_advice, join_addresses};
 use crate::{NodeId, NodeState, Peer, Role, WaitReason, WaitStatus};
 
@@ -373,269 +377,6 @@ impl<'a> Support<'a> {
         WaitStatus { message, ..clause }
     }
 
-    /// Returns the nodes whose votes are needed besides a quorum, because only they may hold a commit.
-    pub fn list_required_peers(&self) -> Vec<Peer> {
-        let membership = self.get_membership();
-        let is_sole_voter = membership.list_voters().count() == 1;
-        let needs_followers =
-            needs_last_primary(membership) && (is_sole_voter || !self.has_running_primary());
-        let mut peers = Vec::new();
-        if membership.is_legacy {
-            // Those formats could commit on fewer voters than a majority.
-            let has_small_quorum = |set: &&VoterSet| {
-                set.is_synchronous() && 2 * (set.sync_follower_count + 1) <= set.voters.len()
-            };
-            let sets = membership.list_voter_sets().filter(has_small_quorum);
-            peers.extend(
-                (sets
-                    .flat_map(VoterSet::list_peers)
-                    .chain(&membership.followers))
-                .cloned(),
-            );
-        } else if needs_followers {
-            peers.extend(membership.list_members().cloned());
-        }
-        if needs_followers {
-            // A follower stores the name of a new one before that gets any frame.
-            let lists = self.list_members().map(|state| &state.members);
-            let later_lists =
-                lists.filter(|members| members.is_required() && members.rank > self.log);
-            peers.extend(later_lists.flat_map(|members| members.peers.iter().cloned()));
-            let record = self.context.node.get_record();
-            let stored = record.required_peers.iter();
-            peers.extend((stored.filter(|peer| !is_retired(membership, peer.node_id))).cloned());
-        }
-        peers.retain(|peer| peer.node_id != self.own.peer.node_id);
-        peers.sort_by_key(|peer| peer.node_id);
-        peers.dedup_by_key(|peer| peer.node_id);
-        peers
-    }
-
-    /// Returns whether `peer` cannot be called, as behind a firewall, but has connected with a log that
-    /// is a prefix of the candidate's. Its earlier stream had ended by then.
-    fn has_reported_prefix(&self, peer: &Peer) -> bool {
-        let Some(state) = self.context.outage.hello_states.get(&peer.node_id) else {
-            return false;
-        };
-        let end_lsn = find_epoch_end(&self.database.get_epochs(), state.epoch_id);
-        let is_prefix =
-            (state.log).is_some_and(|log| Some(log.lsn) <= end_lsn.min(Some(self.log.lsn)));
-        (state.is_empty || is_prefix)
-            && !(state.is_copy || state.has_live_primary)
-            && state.primary_term <= self.own.led_term
-            && !self.context.survey.has_answered(&state.peer)
-    }
-
-    /// Checks that each of `peers` is a supporter, lost, or has reported its position.
-    fn check_followers(&self, mut peers: Vec<Peer>) -> Result<(), WaitStatus> {
-        let participants = self.list_participants();
-        peers.sort_by_key(|peer| peer.node_id);
-        peers.dedup_by_key(|peer| peer.node_id);
-        peers.retain(|peer| {
-            !(includes_node(&participants, peer.node_id)
-                || self.is_lost(peer.node_id)
-                || self.has_reported_prefix(peer))
-        });
-        if peers.is_empty() {
-            return Ok(());
-        }
-        let message = format!(
-            "waiting for the positions of followers {}, which may hold commits that this disk \
-             lacks{}; {TRUST_ADVICE}",
-            self.context.survey.describe_addresses(&peers),
-            format_loss_advice(&peers)
-        );
-        Err(WaitStatus::for_nodes(WaitReason::Followers, peers, message))
-    }
-
-    /// Checks what else can show that a disk is old or a clone.
-    fn check_candidate_disk(&self, now: Duration) -> Result<(), WaitStatus> {
-        if needs_last_primary(self.get_membership()) && !self.has_running_primary() {
-            self.check_new_upstream()?;
-            self.check_copy()?;
-            self.check_previous_address()?;
-            self.check_unknown_followers(now)?;
-        }
-        self.check_later_commits()
-    }
-
-    /// The operator may have pointed a former primary at its successor, or at another database.
-    fn check_new_upstream(&self) -> Result<(), WaitStatus> {
-        let node = &self.context.node;
-        match &node.options.follow {
-            Some(address)
-                if node.has_new_upstream
-                    && self.own.is_resuming
-                    && self.context.survey.get_node_id(address).is_none() =>
-            {
-                let message = format!(
-                    "waiting for the term of --follow {address}, as this node was the primary when \
-                     it stopped; start that node, or restart this one without --follow if it has no \
-                     successor"
-                );
-                Err(WaitStatus::new(WaitReason::NewUpstream, message))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// A file-level copy leads only if its followers show that it was taken at the end of the log.
-    fn check_copy(&self) -> Result<(), WaitStatus> {
-        if !self.own.is_copy || self.own.is_trusted {
-            return Ok(());
-        }
-        let ahead = self
-            .supporters
-            .iter()
-            .filter(|state| state.log > self.own.log);
-        let peers: Vec<Peer> = ahead.map(|state| state.peer.clone()).collect();
-        let participants = self.list_participants();
-        let is_confirmed = (self.list_required_peers().iter()).any(|peer| {
-            includes_node(&participants, peer.node_id) || self.has_reported_prefix(peer)
-        });
-        let message = match (peers.is_empty(), is_confirmed && self.own.is_resuming) {
-            (true, true) => return Ok(()),
-            (true, false) => format!(
-                "waiting for a follower to confirm this copied data directory; {TRUST_ADVICE}"
-            ),
-            (false, _) if self.own.led_term == 0 => format!(
-                "this data directory is a copy of a follower's, so it has no vote until a primary \
-                 accepts it; if an election waits for its original, start that{}",
-                format_loss_advice(std::slice::from_ref(&self.own.peer))
-            ),
-            (false, _) => format!(
-                "this copied data directory is outdated, as followers {} are ahead of it; start its \
-                 original, which may hold further commits, or if that is lost, run `waybill promote \
-                 --accept-data-loss`",
-                join_addresses(&peers)
-            ),
-        };
-        Err(WaitStatus::for_nodes(
-            WaitReason::CopiedDirectory,
-            peers,
-            message,
-        ))
-    }
-
-    /// A restarted primary at a new address may be a clone, whose original acknowledges alone. Only an
-    /// answer or a refused connection shows that it does not.
-    fn check_previous_address(&self) -> Result<(), WaitStatus> {
-        let membership = self.get_membership();
-        let Some(logged) = membership.find_voter(membership.primary_id) else {
-            return Ok(());
-        };
-        let survey = &self.context.survey;
-        let may_be_original = |state: &MemberState| {
-            state.peer.node_id == logged.node_id
-                && !(state.is_empty || state.is_copy)
-                && (state.log.is_none() || state.led_term >= self.log.term)
-        };
-        if self.list_required_peers().is_empty()
-            || (self.list_last_primaries()).any(|state| state.peer.address == logged.address)
-            || self.list_counted().any(|state| state.peer == *logged)
-            || self.own.peer.address == logged.address
-            || (survey.has_reached_host(&logged.address)
-                && !(survey
-                    .get_answers()
-                    .iter()
-                    .filter(|state| may_be_original(state)))
-                .any(|state| state.peer.address == logged.address))
-        {
-            return Ok(());
-        }
-        let nodes = vec![logged.clone()];
-        let message = format!(
-            "waiting until {}, the previous address of the primary, answers or refuses connections, \
-             as its disk may be a clone of one that runs there; {TRUST_ADVICE}",
-            survey.describe_addresses(&nodes)
-        );
-        Err(WaitStatus::for_nodes(
-            WaitReason::PreviousAddress,
-            nodes,
-            message,
-        ))
-    }
-
-    /// A disk that names no follower may be from before the first one. Running followers get a moment
-    /// to connect, and to answer a survey.
-    fn check_unknown_followers(&self, now: Duration) -> Result<(), WaitStatus> {
-        let survey = &self.context.survey;
-        let end_time =
-            survey.get_creation_time() + self.context.node.options.timings.fallback_delay;
-        match now >= end_time || self.is_first_epoch() || !self.list_required_peers().is_empty() {
-            true => Ok(()),
-            false => Err(WaitStatus::new(
-                WaitReason::Election,
-                "waiting briefly for followers that this disk does not know",
-            )),
-        }
-    }
-
-    /// Fails if a node has applied a commit that the most advanced log of the supporters lacks.
-    fn check_later_commits(&self) -> Result<(), WaitStatus> {
-        let source = self.find_source(Mandate::Ordinary);
-        // The check is repeated once that log is fetched, unless it is a primary's.
-        let is_premature =
-            source.is_some() || (self.supporters.iter()).any(|state| state.role == Role::Primary);
-        let (epochs, loss_term) = (self.database.get_epochs(), self.get_accepted_loss_term());
-        let has_later_commits = |state: &&MemberState| {
-            !is_premature
-                && (state.committed)
-                    .is_some_and(|frame| frame.is_lost_in(&epochs, self.log.lsn, loss_term))
-        };
-        let peers: Vec<Peer> = (self.context.outage.last_answers.values())
-            .filter(has_later_commits)
-            .chain(source.and_then(|state| self.find_further_commits(state)))
-            .filter(|state| !self.is_lost(state.peer.node_id))
-            .map(|state| state.peer.clone())
-            .collect();
-        if peers.is_empty() {
-            return Ok(());
-        }
-        let message = format!(
-            "{} has applied commits that the most advanced log lacks; start it and the nodes that it waits for, or \
-             choose one of the two histories with `waybill promote --accept-data-loss`{}",
-            join_addresses(&peers),
-            format_loss_advice(&peers)
-        );
-        Err(WaitStatus::for_nodes(
-            WaitReason::ForkedHistory,
-            peers,
-            message,
-        ))
-    }
-
-    /// Returns the supporter with the most advanced log, if that is not the candidate's.
-    pub fn find_source(&self, mandate: Mandate) -> Option<&'a MemberState> {
-        let states = (self.supporters.iter().copied())
-            .filter(|state| self.find_displacing_supporter(mandate, state).is_none());
-        (states.filter(|state| state.log > self.own.log)).max_by_key(|state| state.log)
-    }
-
-    /// Returns a supporter whose log a lossy promotion prefers to the more advanced one of `state`: it
-    /// has commits that the other lacks, and the other has none of its own. That happens once the clone
-    /// of an asynchronous primary has won a term beside its original.
-    pub fn find_displacing_supporter(
-        &self,
-        mandate: Mandate,
-        state: &MemberState,
-    ) -> Option<&'a MemberState> {
-        (self.find_further_commits(state)).filter(|_| matches!(mandate, Mandate::Lossy { .. }))
-    }
-
-    fn find_further_commits(&self, state: &MemberState) -> Option<&'a MemberState> {
-        let log = state.log.filter(|_| state.is_replayed)?;
-        let has_further_commits = |other: &&MemberState| {
-            other.last_commit > state.last_commit
-                && (other.log).is_some_and(|other_log| {
-                    other_log.term < log.term && is_same_generation(other_log.term, log.term)
-                })
-        };
-        (self.supporters.iter().copied())
-            .filter(has_further_commits)
-            .max_by_key(|other| other.log)
-    }
-
     /// Returns the last primaries, unless one of them is the very process that has led. The disk of
     /// each may be from before its last commits.
     pub fn list_restarted_primaries(&self) -> impl Iterator<Item = &'a MemberState> {
@@ -662,16 +403,6 @@ impl<'a> Support<'a> {
 
 const TRUST_ADVICE: &str =
     "if the primary's data directory is current, restart it with --trust-copied-directory";
-
-/// Returns whether `node_id` is a stored follower for which format version 1 did not wait. That
-/// format lists every node that has ever followed.
-fn is_retired(membership: &Membership, node_id: NodeId) -> bool {
-    let voters = &membership.current.voters;
-    membership.is_legacy
-        && voters.iter().all(|voter| voter.process_id.is_none())
-        && !membership.has_vote(node_id)
-        && (voters.len() > 1 || membership.removed_ids.contains(&node_id))
-}
 
 /// Returns the wait for the voters that are not among `participants`. Its message is a clause that
 /// names them and the remedies.
