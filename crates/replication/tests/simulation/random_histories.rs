@@ -3,6 +3,7 @@
 //!
 //! `WAYBILL_SEEDS=FIRST..END` selects other seeds, and `WAYBILL_TRACE=1` prints each step.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use waybill_cluster_driver::Invariant;
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::{AdminCommand, AdminError, Role, State, WaitReason};
+use waybill_replication::{AdminCommand, AdminError, NodeId, Role, State, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY, TICK};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, PROMOTE_WITHOUT_MAJORITY, has_same_data};
@@ -47,6 +48,8 @@ struct Run {
     has_target_led: bool,
     /// Whether an override has vouched for nodes that may in fact run beside another primary.
     has_split_override: bool,
+    /// The absent voters that the runbook has had the operator declare lost.
+    declared_ids: BTreeSet<NodeId>,
     commit_count: usize,
 }
 
@@ -78,6 +81,7 @@ impl Run {
             has_target_led: false,
             was_asynchronous: false,
             has_split_override: false,
+            declared_ids: BTreeSet::new(),
             commit_count: 0,
         }
     }
@@ -290,7 +294,10 @@ impl Run {
         };
         if let Some((address, _)) = reason.split_once(" has commits that this node lacks") {
             self.force_promotion(address.parse().unwrap(), command);
-        } else if reason.ends_with("--without-majority once they are stopped permanently") {
+        } else if reason.ends_with("--without-majority once they are stopped permanently")
+            // Its declarations have not ended the wait, so most voters are lost.
+            || reason.ends_with("already the primary")
+        {
             self.force_promotion(index, PROMOTE_WITHOUT_MAJORITY);
         }
     }
@@ -313,6 +320,14 @@ impl Run {
             };
             let command = match wait.reason {
                 WaitReason::SyncFollowers => AdminCommand::SetSyncFollowerCount(0),
+                WaitReason::Voters
+                    if wait
+                        .nodes
+                        .first()
+                        .is_some_and(|peer| self.declared_ids.insert(peer.node_id)) =>
+                {
+                    AdminCommand::RemoveLostNode(wait.nodes[0].node_id.to_string())
+                }
                 WaitReason::Followers => {
                     AdminCommand::RemoveLostNode(wait.nodes[0].node_id.to_string())
                 }

@@ -6,7 +6,9 @@ use std::time::Duration;
 use waybill_client::{Client, ErrorCode};
 
 use crate::change_feed::resolve_cursor;
-use crate::harness::{Node, Repository, assert_contains, build_command, run_command};
+use crate::harness::{
+    Node, Repository, assert_contains, build_command, run_command, start_with_clock_behind,
+};
 
 fn run_tail(node: &Node, cursor: &str) -> crate::harness::Output {
     let arguments = format!("tail --once --after {cursor} --address {}", node.address);
@@ -37,7 +39,9 @@ fn restore_twice_at_same_lsn() -> (String, [Node; 2]) {
         // A start beyond the clock has the effect of two clocks that show the same time.
         fs::create_dir_all(&directory).unwrap();
         fs::write(directory.join("0-4000000000000000"), "").unwrap();
-        let node = repository.restore("");
+        let (output, mut node) = repository.run_restore("");
+        output.expect_status(0);
+        start_with_clock_behind(&mut node);
         fs::remove_dir_all(&directory).unwrap();
         node
     });
