@@ -174,7 +174,7 @@ Fresh seeds, mostly of `transitions` and `old-disks`, with their own k and with 
 
 Of 3,000 random histories at 1c5acbc, four failed. One was a loop of elections after a declared voter had returned (`declared_voter_that_returns_and_votes_causes_no_further_elections`), two were errors of the test, and one is the last case below.
 
-Ten seeds stayed unexplained for a while. Their numbers are historical.
+These seeds failed later. Their numbers are historical.
 
 | Seeds | Cause | Fix |
 |---|---|---|
@@ -184,7 +184,9 @@ Ten seeds stayed unexplained for a while. Their numbers are historical.
 | `old-disks --sync-followers 0` 5400014146: a wait seemed to end by itself | The operator's removal of a surplus voter bypassed its record of declarations | It uses that record |
 | `transitions` 40145: a copy that knows no address | The operator lacked the documented step | It gives such a copy `--follow` |
 | `transitions --sync-followers 2` 54085 | The operator forced the promotion of a node with `--no-vote`, and kept that flag | It removes the flag |
-| `transitions` 40464: a forced promotion retried by itself after a declaration | Not reproduced since | |
+| `transitions` 40464, and later `failover` 92: a forced promotion finished without a second command | The oracle. A candidate repeats a failed attempt for the same command | The wait is asserted only if that process has ended |
+| `old-disks` 8400100175: a false halt | The product. A follower stayed halted between its rewind and its next connection | The rewind ends the halt |
+| Random history `Overrides` 20867: a restarted primary reported `election` for ever | The product. It took the primary of an earlier, forked term for one that it could fetch from | It reports `forked_history` |
 | Random history `Clone` 10306 | [The product](bug-forced-promotion-prefers-empty-term.md) | |
 
 **Why k = 0 needs a forced promotion after 19 of 100 runs with old disks.** Each is a primary that is rolled back to before its last election. In one history its disk was rolled back in place. In the other, the current disk exists and

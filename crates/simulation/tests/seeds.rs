@@ -25,6 +25,7 @@ const STEP_LIMITS: [(WaitKind, u64); 6] = [
 /// that makes the runs miss one of those paths would leave it unchecked.
 fn check_seeds(seeds: Range<u64>, create_settings: fn(u64) -> Settings, expected_events: &[&str]) {
     let seed_count = seeds.end - seeds.start;
+    assert!(seed_count >= 90, "the limits are rates per 100 seeds");
     let run_case = |seed| run_seed(create_settings(seed)).map(|report| report.counters);
     let counters =
         run_cases(seeds, THREAD_COUNT, run_case).unwrap_or_else(|failure| panic!("{failure}"));
@@ -116,7 +117,7 @@ fn column_changes_violate_no_check() {
         "replies: invalid",
     ];
     check_seeds(
-        0..30,
+        0..100,
         Settings::from_seed_with_column_changes,
         &expected_events,
     );
@@ -137,7 +138,7 @@ fn indexes_violate_no_check() {
         "re-seeds completed before a crash",
         "terms with a primary",
     ];
-    check_seeds(0..30, Settings::from_seed_with_indexes, &expected_events);
+    check_seeds(0..100, Settings::from_seed_with_indexes, &expected_events);
 }
 
 #[test]

@@ -856,3 +856,22 @@ fn winner_that_has_lost_its_epoch_frame_does_not_wait_for_the_address_of_its_pre
     cluster.machines[1].is_log_stalled = false;
     assert_eq!(cluster.wait_for_primary(), 1);
 }
+
+#[test]
+fn restarted_primary_names_the_primary_of_an_earlier_term_whose_commits_it_lacks() {
+    let mut cluster = create_cluster(1, 0);
+    cluster.run_admin_command(1, PROMOTE).unwrap();
+    cluster.set_reachable(PRIMARY, false);
+    // Each side of the partition gets an override, and continues alone.
+    cluster.permit_violations(&[Invariant::FreshRead]);
+    (cluster.run_admin_command(PRIMARY, PROMOTE_WITHOUT_MAJORITY)).unwrap();
+    cluster.declare_lost(PRIMARY, 1);
+    cluster.commit_rows("first", 1, 10);
+    cluster.run_for(SETTLING_TIME);
+    cluster.declare_lost(1, PRIMARY);
+    cluster.run_for(SETTLING_TIME);
+    cluster.crash_node(1);
+    cluster.set_reachable(PRIMARY, true);
+    cluster.start_node(1).unwrap();
+    cluster.assert_node_waits(1, WaitReason::ForkedHistory, &["0"]);
+}

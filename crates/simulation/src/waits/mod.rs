@@ -9,7 +9,7 @@ mod declarations;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use waybill_engine::NodeId;
+use waybill_engine::{NodeId, is_same_generation};
 use waybill_replication::{AdminCommand, NodeStatus, PromoteOptions, WaitReason, WaitStatus};
 use waybill_wal::Lsn;
 
@@ -80,7 +80,7 @@ struct Wait {
     asynchronous_primary: Option<NodeIndex>,
     lost_ids: BTreeSet<NodeId>,
     /// Whether the step for this wait was in effect or unanswered on some node at `started_at`.
-    has_active_declaration: bool,
+    has_active_step: bool,
 }
 
 /// The waits during one call of [`Cluster::run_until`].
@@ -115,7 +115,7 @@ impl Waits {
         });
         for (&kind, wait) in &self.by_kind {
             ensure!(
-                wait.has_active_declaration || wait.is_kept(kind, cluster, &statuses),
+                wait.has_active_step || wait.is_kept(kind, cluster, &statuses),
                 RequiredWait,
                 "the wait {kind:?} for {:?} has ended without the operator; {}",
                 wait.lost_ids,
@@ -185,10 +185,22 @@ impl Wait {
             (machine.get_node().and_then(|node| node.get_writable().ok()))
                 .is_some_and(|database| !database.is_synchronous())
         };
+        // The process that has got the operator's command makes further attempts by itself.
+        let is_forced_candidate = |machine: &Machine| {
+            machine.describe_member().is_some_and(|state| {
+                state.vote == Some((state.term, state.process_id))
+                    && (state.log).is_some_and(|log| !is_same_generation(log.term, state.term))
+            })
+        };
         let (declarations, machines) = (&mut cluster.declarations, &cluster.machines);
         Self {
-            has_active_declaration: kind.is_ended_by_declaration()
-                && (lost_ids.iter()).any(|&id| declarations.may_take_effect(id)),
+            has_active_step: match kind {
+                WaitKind::RepeatedOverride => machines.iter().any(is_forced_candidate),
+                _ => {
+                    kind.is_ended_by_declaration()
+                        && (lost_ids.iter()).any(|&id| declarations.may_take_effect(id))
+                }
+            },
             started_at: cluster.world.get_time(),
             last_lsn: cluster.world.model.get_last_entry().position.lsn,
             term: (machines.iter().filter_map(Machine::get_status))

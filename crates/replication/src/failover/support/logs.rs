@@ -12,8 +12,9 @@ impl<'a> Support<'a> {
     pub(super) fn check_later_commits(&self) -> Result<(), WaitStatus> {
         let source = self.find_source(Mandate::Ordinary);
         // The check is repeated once that log is fetched, unless it is a primary's.
-        let is_premature =
-            source.is_some() || (self.supporters.iter()).any(|state| state.role == Role::Primary);
+        let is_current_primary =
+            |state: &&MemberState| state.role == Role::Primary && state.log >= self.own.log;
+        let is_premature = source.is_some() || self.supporters.iter().any(is_current_primary);
         let (epochs, loss_term) = (self.database.get_epochs(), self.get_accepted_loss_term());
         let has_later_commits = |state: &&MemberState| {
             !is_premature
