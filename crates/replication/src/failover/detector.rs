@@ -209,7 +209,9 @@ impl FailureDetector {
         if survey
             .get_node_id(address)
             .is_some_and(|other_id| other_id != node_id)
-            || (has_changed && !self.had_contact && survey.has_failed(address))
+            || (has_changed
+                && !self.had_contact
+                && survey.has_failed_beside(address, &primary.peer))
         {
             node.try_update_record(|record| record.upstream_id = None);
         }

@@ -74,8 +74,8 @@ pub(crate) struct Survey {
     answers: Vec<MemberState>,
     /// By address, so that one node's late answer never prolongs the wait for another node.
     latencies: BTreeMap<String, Latency>,
-    /// Why the last call to each address of the current round has failed.
-    errors: BTreeMap<String, String>,
+    /// Why the last call to each address of the current round has failed, and when it started.
+    errors: BTreeMap<String, (String, Duration)>,
     /// The addresses whose hosts have answered or refused a call of the current round.
     reached_addresses: BTreeSet<String>,
     /// The address of a process that is exiting, until a call to it has ended.
@@ -95,6 +95,8 @@ struct Latency {
     /// Of a vote or a pause, which also wait for the disk.
     action: Duration,
     answered_at: Duration,
+    /// When the first call started that it has answered since the last failure.
+    reachable_since: Option<Duration>,
     node_id: Option<NodeId>,
     is_copy: bool,
 }
@@ -176,7 +178,7 @@ impl Survey {
             Err(error) => error.to_string(),
         };
         self.latencies.remove(&call.address);
-        self.errors.insert(call.address.clone(), error);
+        (self.errors).insert(call.address.clone(), (error, call.started_at));
         call
     }
 
@@ -190,6 +192,7 @@ impl Survey {
         let latency = self.latencies.entry(call.address.clone()).or_default();
         (latency.answered_at, latency.node_id) = (now, Some(state.peer.node_id));
         latency.is_copy = state.is_copy;
+        latency.reachable_since.get_or_insert(call.started_at);
         if call.is_description {
             latency.description = now.saturating_sub(call.started_at);
         } else {
@@ -210,7 +213,7 @@ impl Survey {
             return "none".to_owned();
         }
         let describe = |Peer { address, .. }: &Peer| match self.errors.get(address) {
-            Some(error) => format!("{address} ({error})"),
+            Some((error, _)) => format!("{address} ({error})"),
             None => address.clone(),
         };
         peers.iter().map(describe).collect::<Vec<_>>().join(", ")
@@ -238,9 +241,11 @@ impl Survey {
             .is_some_and(|latency| latency.node_id == Some(peer.node_id) && !latency.is_copy)
     }
 
-    /// Returns whether the last finished call to `address` has failed.
-    pub fn has_failed(&self, address: &str) -> bool {
-        self.errors.contains_key(address)
+    /// Returns whether the last finished call to `address` has failed while `peer` was running. A
+    /// proxy also fails while the node behind it is down.
+    pub fn has_failed_beside(&self, address: &str, peer: &Peer) -> bool {
+        let since = (self.latencies.get(&peer.address)).and_then(|it| it.reachable_since);
+        (self.errors.get(address)).is_some_and(|&(_, started_at)| Some(started_at) >= since)
     }
 
     pub fn get_answers(&self) -> &[MemberState] {
