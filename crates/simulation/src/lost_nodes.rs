@@ -124,7 +124,8 @@ impl Cluster {
             // A follower stores the name of a new one, even if its log is behind.
             let lists = nodes.0.iter().map(|state| &state.members);
             let later_members = (lists.filter(|list| list.rank > log)).flat_map(|it| &it.peers);
-            let lost_ids = nodes.list_lost_ids(membership.list_members().chain(later_members));
+            let members = membership.list_members().chain(later_members);
+            let lost_ids = nodes.list_lost_ids(members.chain(&self.world.forked_clones));
             waits.insert(WaitKind::Followers, lost_ids);
         }
         let lost_ids = nodes.list_lost_ids(membership.list_members());

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use waybill_cluster_driver::{
     Environment, History, Jitter, Network, NodeClock, StreamFault, VirtualTime, choose_log_uniform,
 };
-use waybill_replication::{NodeId, ProcessId};
+use waybill_replication::{NodeId, Peer, ProcessId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::model::Model;
@@ -80,6 +80,8 @@ pub(crate) struct World {
     pub has_stored_damage: bool,
     /// Whether the operator has run `promote --accept-data-loss` or `member remove --lost`.
     pub has_override: bool,
+    /// The destroyed clones that have halted their original, whose next election waits for them.
+    pub forked_clones: Vec<Peer>,
     /// The members of all memberships so far, or `None` once one was synchronous.
     pub named_ids: Option<BTreeSet<NodeId>>,
     /// The last node that has changed its role, term or state, until the fault injector takes it.
@@ -105,6 +107,7 @@ impl World {
             cloned_indexes: Vec::new(),
             has_stored_damage: false,
             has_override: false,
+            forked_clones: Vec::new(),
             named_ids: Some(BTreeSet::new()),
             changed_node_index: None,
             time,

@@ -12,7 +12,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use waybill_engine::Membership;
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::AdminCommand;
+use waybill_replication::{AdminCommand, Role, State};
 
 use super::{FaultInjector, InjectFault, choose_crash_kind};
 use crate::node::{Machine, create_disk};
@@ -428,6 +428,7 @@ impl Cluster {
     fn end_clone(&mut self, index: NodeIndex, keeps_clone: bool) -> Result {
         self.crash_node(self.machines.len() - 1, CrashKind::Kill)?;
         let clone = self.machines.pop().expect("the clone is the last machine");
+        let has_fork = clone.may_hold_fork;
         self.world.settings.upstreams.pop();
         self.world.settings.shared_address = None;
         self.world.changed_node_index = None;
@@ -440,8 +441,17 @@ impl Cluster {
                 .record_event("clones destroyed", format_args!(""));
             self.machines[index].suspended_until = Duration::ZERO;
             self.run_for(ENROLLMENT_TIME)?;
+            // An asynchronous snapshot can hold frames that a power loss has removed since. They look
+            // like lost commits, and halt the primary until its restart.
+            let halt = (self.machines[index].get_status())
+                .filter(|status| (status.role, status.state) == (Role::Primary, State::Halted))
+                .and_then(|status| status.wait)
+                .filter(|_| has_fork);
+            self.world
+                .forked_clones
+                .extend(halt.iter().flat_map(|wait| wait.nodes.clone()));
             // A superseded process must also rejoin without a restart.
-            if self.world.random.random() {
+            if self.world.random.random() && halt.is_none() {
                 self.check_liveness()?;
             } else {
                 self.crash_node(index, CrashKind::Kill)?;
