@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Kills the primary and deletes its directory under the ledger load, in a new cluster per trial.
 
-No operator acts. A trial passes if commits resume after one election, every answer is right, and the
-counters on the successor equal the acknowledged commits. Further arguments go to `waybill bench`,
-and the variables of ledger-load.sh apply: LOSE_PRIMARY_SIGNAL=STOP freezes the primary.
+No operator acts. A trial passes if commits resume after one election, every answer is right, and
+the counters on the successor equal the acknowledged commits. Further arguments go to
+`waybill bench`, and the variables of ledger-load.sh apply: LOSE_PRIMARY_SIGNAL=STOP freezes the
+primary instead.
 """
 
 import argparse
