@@ -21,7 +21,7 @@ STALL_S = 0.005
 def time_writes(
     descriptors: list[int], write_count: int, interval_s: float
 ) -> list[tuple[float, float]]:
-    """Returns the durations of `write_count` appends that start `interval_s` apart, and of the syncs."""
+    """Returns the durations of `write_count` appends, `interval_s` apart, and of the syncs."""
     block = mmap.mmap(-1, WRITE_BYTES)  # O_DIRECT needs an aligned buffer.
     block.write(os.urandom(WRITE_BYTES))
     durations_s, window_start = [], time.monotonic()
