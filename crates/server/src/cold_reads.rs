@@ -47,6 +47,11 @@ impl ColdReader {
         !self.rings.is_empty()
     }
 
+    /// Returns whether a new operation would wait for others to end.
+    pub fn is_saturated(&self) -> bool {
+        self.operation_permits.available_permits() == 0
+    }
+
     /// Loads `misses` and repeats `attempt` on `state` until it succeeds. Returns `Err` if the
     /// operation must run on a blocking thread instead, which also reports the error of a failed read.
     pub async fn repeat_attempt<S: Send + 'static>(

@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::action::{BoundAction, bind_action};
 use super::budget::Reservation;
+use super::prefetch::PartialPrefetch;
 use super::recent_writes::RowImage;
 use super::rights::{Author, check_writer};
 use super::speculation::{Reuse, RowEffect};
@@ -40,6 +41,7 @@ pub struct CommitBatch {
     pub(super) operations: Vec<BoundOperation>,
     pub(super) rows: Vec<RowSlot>,
     pub(super) read_set: Option<ReadSet>,
+    pub(super) partial: Option<Box<PartialPrefetch>>,
     /// Whether a prefetch has found that a row needs the disk.
     pub(super) is_cold: bool,
 }
@@ -55,7 +57,7 @@ pub(super) struct ReadSet {
     pub arena_offset: usize,
     /// Retains all writes after `lsn`.
     pub _pin: Arc<()>,
-    pub _reservation: Reservation,
+    pub reservation: Reservation,
     /// Whether the effects of a speculative execution follow the rows in the arena.
     pub has_effects: bool,
 }

@@ -1,5 +1,6 @@
 //! Reads the rows of a batch from one view, so that the sequencer performs no reads.
 
+use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -25,16 +26,23 @@ const MAX_CACHE_ONLY_ROW_COUNT: usize = 1024;
 /// A smaller batch rarely has two cold rows, so looking up every row once more would not pay.
 const MIN_READ_AHEAD_ROW_COUNT: usize = 16;
 
+/// A prefetch starts over once this many frames follow its view, whose writes the sequencer would
+/// otherwise have to retain and to repeat operations on.
+const MAX_RESUMED_LSN_COUNT: Lsn = 8192;
+
 /// The batch needs a read from the disk or very many lookups, which [`IoMode::CacheOnly`] forbids.
 pub(crate) struct WouldBlock;
 
 /// Why the rows were not read.
 enum LoadError {
-    WouldBlock,
+    /// These lookups, or else ids, need the disk. The other rows are in the arena.
+    Missed(Vec<Lookup>),
+    /// [`IoMode::CacheOnly`] forbids that many lookups.
+    TooManyRows,
     OverBudget,
 }
 
-/// Returns whether the arena may hold rows of this total length.
+/// Returns whether the arena may grow to this length.
 type ReserveBytes<'a> = &'a mut dyn FnMut(usize) -> bool;
 
 /// A row that the sequencer needs.
@@ -47,45 +55,106 @@ struct Lookup {
 
 type Lookups = SmallVec<[Lookup; LOOKUP_BATCH_LENGTH]>;
 
+/// A prefetch that waits for the disk. The rows that it has found stay in the arena.
+pub(super) struct PartialPrefetch {
+    view: Arc<View>,
+    read_set: ReadSet,
+    /// Empty if only ids are missing.
+    missed_lookups: Vec<Lookup>,
+}
+
+impl fmt::Debug for PartialPrefetch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.read_set.fmt(formatter)
+    }
+}
+
 impl CommitBatch {
     /// Prefetches from `view`, which must have been taken after `pin`. A failed read fails only
-    /// its commit. After [`WouldBlock`], the call can be repeated. Rows that exceed one turn or
-    /// `budget` are left to [`Self::load_turn`].
+    /// its commit. After [`WouldBlock`], the call can be repeated, and then continues on the earlier
+    /// view if that is recent. Rows that exceed one turn or `budget` are left to [`Self::load_turn`].
     pub(crate) fn prefetch(
         &mut self,
         pin: Arc<()>,
-        view: &View,
+        view: &Arc<View>,
         ids: &CommitIds,
         io_mode: IoMode,
         budget: &Arc<ReadSetBudget>,
     ) -> Result<(), WouldBlock> {
-        let arena_offset = self.arena.len();
-        let mut reservation = Reservation::default();
-        let mut reserve = |bytes| bytes <= TURN_BYTES && reservation.try_grow(budget, bytes);
-        match self.load_commits(0..self.commits.len(), view, ids, io_mode, &mut reserve) {
+        let is_resumable = |partial: &mut Box<PartialPrefetch>| {
+            io_mode == IoMode::CacheOnly
+                && view.get_lsn() <= partial.read_set.lsn + MAX_RESUMED_LSN_COUNT
+        };
+        let earlier_view;
+        let (view, mut read_set, missed_lookups) = match self.partial.take_if(is_resumable) {
+            Some(partial) => {
+                earlier_view = partial.view;
+                (
+                    &earlier_view,
+                    partial.read_set,
+                    Some(partial.missed_lookups),
+                )
+            }
+            None => {
+                self.release_rows();
+                (
+                    view,
+                    self.create_read_set(pin, view, self.commits.len()),
+                    None,
+                )
+            }
+        };
+        let (arena_offset, reservation) = (read_set.arena_offset, &mut read_set.reservation);
+        let mut reserve = |arena_length: usize| {
+            let bytes = arena_length - arena_offset;
+            bytes <= TURN_BYTES && reservation.try_grow(budget, bytes)
+        };
+        let result = match missed_lookups {
+            None => self.load_commits(0..self.commits.len(), view, ids, io_mode, &mut reserve),
+            Some(lookups) => self.load_missed_rows(&lookups, view, ids, &mut reserve),
+        };
+        match result {
             Ok(()) => {
-                self.read_set = Some(ReadSet {
-                    lsn: view.get_lsn(),
-                    end_commit_index: self.commits.len(),
-                    arena_offset,
-                    _pin: pin,
-                    _reservation: reservation,
-                    has_effects: false,
-                });
+                self.read_set = Some(read_set);
                 self.execute_speculatively(0, view.get_schema());
                 if view.get_schema().has_indexes() && !self.load_unique_entries(view, io_mode) {
                     self.release_rows();
                     return Err(WouldBlock);
                 }
+                Ok(())
             }
-            Err(LoadError::OverBudget) => self.arena.shrink_to_fit(),
-            Err(LoadError::WouldBlock) => return Err(WouldBlock),
+            Err(LoadError::OverBudget) => {
+                self.arena.truncate(arena_offset);
+                self.arena.shrink_to_fit();
+                Ok(())
+            }
+            Err(LoadError::TooManyRows) => Err(WouldBlock),
+            Err(LoadError::Missed(missed_lookups)) => {
+                self.is_cold = true;
+                self.partial = Some(Box::new(PartialPrefetch {
+                    view: view.clone(),
+                    read_set,
+                    missed_lookups,
+                }));
+                Err(WouldBlock)
+            }
         }
-        Ok(())
     }
 
-    /// Reads the rows for one turn, from the commit at `first_index` on, and executes on them. It needs no reservation,
-    /// because only one batch has its turn at a time.
+    /// The rows must follow in the arena.
+    fn create_read_set(&self, pin: Arc<()>, view: &View, end_commit_index: usize) -> ReadSet {
+        ReadSet {
+            lsn: view.get_lsn(),
+            end_commit_index,
+            arena_offset: self.arena.len(),
+            _pin: pin,
+            reservation: Reservation::default(),
+            has_effects: false,
+        }
+    }
+
+    /// Reads the rows for one turn, from the commit at `first_index` on, and executes on them. It needs
+    /// no reservation, because only one batch has its turn at a time.
     pub(crate) fn load_turn(
         &mut self,
         first_index: usize,
@@ -93,28 +162,26 @@ impl CommitBatch {
         view: &View,
         ids: &CommitIds,
     ) {
-        let arena_offset = self.arena.len();
-        let mut index = first_index;
-        while index < self.commits.len() && self.arena.len() - arena_offset < TURN_BYTES {
+        let mut read_set = self.create_read_set(pin, view, first_index);
+        while let index = read_set.end_commit_index
+            && index < self.commits.len()
+            && self.arena.len() - read_set.arena_offset < TURN_BYTES
+        {
             let result =
                 self.load_commits(index..index + 1, view, ids, IoMode::Blocking, &mut |_| true);
             assert!(result.is_ok(), "the load may block and has no budget");
-            index += 1;
+            read_set.end_commit_index += 1;
         }
-        self.read_set = Some(ReadSet {
-            lsn: view.get_lsn(),
-            end_commit_index: index,
-            arena_offset,
-            _pin: pin,
-            _reservation: Reservation::default(),
-            has_effects: false,
-        });
+        self.read_set = Some(read_set);
         self.execute_speculatively(first_index, view.get_schema());
     }
 
-    /// Frees the prefetched rows.
-    pub(super) fn release_rows(&mut self) {
-        if let Some(read_set) = self.read_set.take() {
+    /// Frees the prefetched rows. An unfinished prefetch holds its view, and makes the sequencer retain
+    /// all later writes, so this must precede a long wait.
+    #[inline]
+    pub fn release_rows(&mut self) {
+        let partial = self.partial.take().map(|partial| partial.read_set);
+        if let Some(read_set) = self.read_set.take().or(partial) {
             self.arena.truncate(read_set.arena_offset);
             self.arena.shrink_to_fit();
         }
@@ -129,11 +196,29 @@ impl CommitBatch {
         reserve: ReserveBytes<'_>,
     ) -> Result<(), LoadError> {
         if io_mode == IoMode::CacheOnly && commit_indexes.len() > MAX_CACHE_ONLY_ROW_COUNT {
-            return Err(LoadError::WouldBlock);
+            return Err(LoadError::TooManyRows);
         }
-        let (ids, initial_length) = (ids.open_reader(), self.arena.len());
         // The CPU cache misses of the ids overlap with the lookups of the rows.
-        let commits = self.commits[commit_indexes.clone()].iter();
+        let ids = self.begin_id_lookups(commit_indexes.clone(), ids);
+        self.load_rows(commit_indexes.clone(), view, io_mode, reserve)?;
+        self.load_ids(commit_indexes, &ids, io_mode)
+    }
+
+    /// Continues [`Self::load_commits`] of the whole batch.
+    fn load_missed_rows(
+        &mut self,
+        lookups: &[Lookup],
+        view: &View,
+        ids: &CommitIds,
+        reserve: ReserveBytes<'_>,
+    ) -> Result<(), LoadError> {
+        self.prefetch_rows(lookups, view, IoMode::CacheOnly, reserve)?;
+        let ids = self.begin_id_lookups(0..self.commits.len(), ids);
+        self.load_ids(0..self.commits.len(), &ids, IoMode::CacheOnly)
+    }
+
+    fn begin_id_lookups(&self, commit_indexes: Range<usize>, ids: &CommitIds) -> CommitIdReader {
+        let (ids, commits) = (ids.open_reader(), self.commits[commit_indexes].iter());
         for id in commits.filter_map(|commit| commit.id.as_ref()) {
             ids.prefetch_id(id.get_key(&self.arena));
             if ids.has_conflicts {
@@ -141,9 +226,7 @@ impl CommitBatch {
             }
         }
         issue_deferred_prefetches();
-        self.load_rows(commit_indexes.clone(), view, io_mode, reserve)?;
-        self.load_ids(commit_indexes, &ids, io_mode)
-            .inspect_err(|_| self.arena.truncate(initial_length))
+        ids
     }
 
     fn load_ids(
@@ -152,7 +235,7 @@ impl CommitBatch {
         ids: &CommitIdReader,
         io_mode: IoMode,
     ) -> Result<(), LoadError> {
-        let mut result = Ok(());
+        let (mut result, initial_length) = (Ok(()), self.arena.len());
         for commit in &mut self.commits[commit_indexes] {
             let Some(id) = &mut commit.id else { continue };
             let record = ids.find_id(id.get_key(&self.arena), io_mode);
@@ -173,14 +256,14 @@ impl CommitBatch {
                     id.row.prefetched = image;
                 }
                 // The later ids are looked up too, so that their disk reads overlap.
-                Err(ReadError::WouldBlock) => result = Err(LoadError::WouldBlock),
+                Err(ReadError::WouldBlock) => result = Err(LoadError::Missed(Vec::new())),
                 // Without the id's record, the error must precede deduplication.
                 Err(ReadError::Storage(error)) => {
                     (commit.id, commit.body) = (None, Err(convert_storage_error(&error)));
                 }
             }
         }
-        result
+        result.inspect_err(|_| self.arena.truncate(initial_length))
     }
 
     fn load_rows(
@@ -192,32 +275,33 @@ impl CommitBatch {
     ) -> Result<(), LoadError> {
         let lookups = self.list_lookups(commit_indexes, view);
         if io_mode == IoMode::CacheOnly && lookups.len() > MAX_CACHE_ONLY_ROW_COUNT {
-            return Err(LoadError::WouldBlock);
+            return Err(LoadError::TooManyRows);
+        }
+        if io_mode != IoMode::Blocking {
+            return self.prefetch_rows(&lookups, view, io_mode, reserve);
         }
         // A blocking call skips the attempt that has failed.
-        if !std::mem::take(&mut self.is_cold) || io_mode != IoMode::Blocking {
+        if !std::mem::take(&mut self.is_cold) {
+            let initial_length = self.arena.len();
             match self.prefetch_rows(&lookups, view, IoMode::CacheOnly, reserve) {
-                Err(LoadError::WouldBlock) => {}
+                // Starting over keeps the rows of a commit together, which the limit on them needs.
+                Err(LoadError::Missed(_)) => self.arena.truncate(initial_length),
                 result => return result,
             }
         }
-        if io_mode != IoMode::Blocking {
-            self.is_cold = true;
-            return Err(LoadError::WouldBlock);
-        }
         if lookups.len() >= MIN_READ_AHEAD_ROW_COUNT {
-            self.probe_rows(&lookups, view, IoMode::ReadAhead);
+            self.read_ahead(&lookups, view);
         }
         self.prefetch_rows(&lookups, view, IoMode::Blocking, reserve)
     }
 
     /// Looks up rows only to provoke their misses, so that the disk reads overlap. Errors recur when
     /// the rows are prefetched.
-    fn probe_rows(&self, lookups: &[Lookup], view: &View, io_mode: IoMode) {
+    fn read_ahead(&self, lookups: &[Lookup], view: &View) {
         for group in lookups.chunks(LOOKUP_BATCH_LENGTH) {
             let slots = group.iter().filter_map(|&lookup| self.get_slot(lookup));
             let keys = slots.map(|slot| (slot.table, slot.key.get_bytes(&self.arena)));
-            view.get_many(keys, io_mode);
+            view.get_many(keys, IoMode::ReadAhead);
         }
     }
 
@@ -234,12 +318,10 @@ impl CommitBatch {
         } else {
             LOOKUP_BATCH_LENGTH
         };
-        let initial_length = self.arena.len();
         // The commit of the last stored row, and the length of the arena before its first row.
-        let mut commit_start = (None, initial_length);
-        let mut later_lookups = lookups;
+        let mut commit_start = (None, self.arena.len());
+        let mut missed_lookups = Vec::new();
         for group in lookups.chunks(group_length) {
-            later_lookups = &later_lookups[group.len()..];
             let group: Lookups = group
                 .iter()
                 .copied()
@@ -261,17 +343,16 @@ impl CommitBatch {
                     Ok(row) => {
                         let row = row.as_ref().map(|row| self.select_image(lookup, row));
                         let end = self.arena.len() + row.map_or(0, |row| row.1.len());
-                        if !reserve(end - initial_length) {
-                            self.arena.truncate(initial_length);
+                        if !reserve(end) {
                             return Err(LoadError::OverBudget);
                         }
                         check_read_bytes(end - commit_start.1).map(|()| self.store_row(lookup, row))
                     }
                     Err(ReadError::Storage(error)) => Err(convert_storage_error(&error)),
                     Err(ReadError::WouldBlock) => {
-                        self.arena.truncate(initial_length);
-                        self.probe_rows(later_lookups, view, io_mode);
-                        return Err(LoadError::WouldBlock);
+                        // The later rows are looked up too, so that their disk reads overlap.
+                        missed_lookups.push(lookup);
+                        continue;
                     }
                 };
                 if let Err(error) = result {
@@ -280,7 +361,10 @@ impl CommitBatch {
                 }
             }
         }
-        Ok(())
+        match missed_lookups.is_empty() {
+            true => Ok(()),
+            false => Err(LoadError::Missed(missed_lookups)),
+        }
     }
 
     fn list_lookups(&self, commit_indexes: Range<usize>, view: &View) -> Lookups {

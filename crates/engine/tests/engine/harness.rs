@@ -194,6 +194,18 @@ impl Primary {
         id: Option<&[u8]>,
         commits: &[&str],
     ) -> CommitBatch {
+        let mut batch = self.bind_batch(client_id, id, commits);
+        assert!(self.database.prefetch(&mut batch, IoMode::Blocking));
+        batch
+    }
+
+    /// As [`Self::prepare_batch`], without the prefetch.
+    pub fn bind_batch(
+        &self,
+        client_id: ClientId,
+        id: Option<&[u8]>,
+        commits: &[&str],
+    ) -> CommitBatch {
         let view = self.database.get_view();
         let mut batch = CommitBatch::new(client_id);
         for operations in commits {
@@ -202,7 +214,6 @@ impl Primary {
             parser.parse(&request).unwrap();
             batch.add_commit(view.get_schema(), id, parser.get_arguments(&request));
         }
-        assert!(self.database.prefetch(&mut batch, IoMode::Blocking));
         batch
     }
 

@@ -2,7 +2,8 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use waybill_engine::{DatabaseOptions, Stage};
+use waybill_engine::{DatabaseOptions, Stage, WriteRequest};
+use waybill_store::IoMode;
 
 use crate::harness::{Primary, generate_puts};
 
@@ -56,6 +57,25 @@ fn commit_fails_if_its_table_was_replaced() {
         primary.finish(put),
         "ERR operation=0: no such table: it was dropped"
     );
+}
+
+#[test]
+fn repeated_prefetch_looks_up_only_the_rows_that_it_has_missed() {
+    let primary = Primary::create();
+    primary.commit("COMMIT - PUT t b 1 n 20");
+    primary.take_checkpoint();
+    primary.commit("COMMIT - PUT t a 1 n 10");
+    let mut batch = primary.bind_batch(1, None, &["INCR t b n 1 INCR t a n 1"]);
+    primary.disk.set_cache_miss_probability(1.0);
+    assert!(!primary.database.prefetch(&mut batch, IoMode::CacheOnly));
+    // The first commit loads `b`. After the checkpoint, a new lookup of `a` would need the disk.
+    primary.commit("COMMIT - REQUIRE t b n EQ 20 INCR t a n 100");
+    primary.take_checkpoint();
+
+    assert!(primary.database.prefetch(&mut batch, IoMode::CacheOnly));
+
+    primary.finish(WriteRequest::Commits(batch));
+    assert_eq!(primary.list_rows(), ["a=111", "b=21"]);
 }
 
 #[test]
