@@ -8,7 +8,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 use waybill_engine::ThreadClass;
 use waybill_vfs::{CacheMisses, ColdOperation, ReadRing};
 
@@ -52,6 +52,11 @@ impl ColdReader {
         self.operation_permits.available_permits() == 0
     }
 
+    /// Waits until a new operation may begin.
+    pub async fn acquire_permit(&self) -> SemaphorePermit<'_> {
+        (self.operation_permits.acquire().await).expect("the semaphore is never closed")
+    }
+
     /// Loads `misses` and repeats `attempt` on `state` until it succeeds. Returns `Err` if the
     /// operation must run on a blocking thread instead, which also reports the error of a failed read.
     pub async fn repeat_attempt<S: Send + 'static>(
@@ -60,10 +65,24 @@ impl ColdReader {
         state: S,
         attempt: fn(&mut S) -> bool,
     ) -> Result<S, S> {
+        (self.repeat_with_permit(None, misses, state, attempt)).await
+    }
+
+    /// As [`Self::repeat_attempt`], for an operation that may have its permit already.
+    pub async fn repeat_with_permit<S: Send + 'static>(
+        &self,
+        permit: Option<SemaphorePermit<'_>>,
+        misses: CacheMisses,
+        state: S,
+        attempt: fn(&mut S) -> bool,
+    ) -> Result<S, S> {
         if !self.has_rings() || !can_load_ranges(&misses) {
             return Err(state);
         }
-        let _permit = self.operation_permits.acquire().await;
+        let _permit = match permit {
+            Some(permit) => permit,
+            None => self.acquire_permit().await,
+        };
         let (sender, receiver) = oneshot::channel();
         let get_load =
             |ring: &&Arc<ReadRing>| ring.get_request_count().max(PREFERRED_REQUEST_COUNT);

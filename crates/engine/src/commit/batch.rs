@@ -190,7 +190,8 @@ impl CommitBatch {
     }
 
     /// Returns the number of commits.
-    pub(super) fn get_commit_count(&self) -> usize {
+    #[inline]
+    pub fn get_commit_count(&self) -> usize {
         self.commits.len()
     }
 

@@ -3,6 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use waybill_wal::Lsn;
+
+/// About three times what the sequencer retains of a small commit.
+const RETAINED_BYTES_PER_FRAME: usize = 2 << 10;
 /// A batch may hold this much without a reservation, so that ordinary commits never write to the
 /// shared counter. Its connection accounts for it.
 const UNRESERVED_BYTES: usize = 4 << 10;
@@ -10,14 +14,22 @@ const UNRESERVED_BYTES: usize = 4 << 10;
 /// The memory that prefetches may reserve.
 #[derive(Debug)]
 pub(crate) struct ReadSetBudget {
+    limit_bytes: usize,
     available_bytes: AtomicUsize,
 }
 
 impl ReadSetBudget {
     pub fn new(limit_bytes: usize) -> Arc<Self> {
         Arc::new(Self {
+            limit_bytes,
             available_bytes: limit_bytes.into(),
         })
+    }
+
+    /// Returns the number of frames after its view beyond which an unfinished prefetch starts over.
+    /// The sequencer retains their writes meanwhile, within a limit of the same size.
+    pub fn get_max_resumed_lsn_count(&self) -> Lsn {
+        (self.limit_bytes / RETAINED_BYTES_PER_FRAME) as Lsn
     }
 }
 

@@ -26,10 +26,6 @@ const MAX_CACHE_ONLY_ROW_COUNT: usize = 1024;
 /// A smaller batch rarely has two cold rows, so looking up every row once more would not pay.
 const MIN_READ_AHEAD_ROW_COUNT: usize = 16;
 
-/// A prefetch starts over once this many frames follow its view, whose writes the sequencer would
-/// otherwise have to retain and to repeat operations on.
-const MAX_RESUMED_LSN_COUNT: Lsn = 8192;
-
 /// The batch needs a read from the disk or very many lookups, which [`IoMode::CacheOnly`] forbids.
 pub(crate) struct WouldBlock;
 
@@ -83,7 +79,7 @@ impl CommitBatch {
     ) -> Result<(), WouldBlock> {
         let is_resumable = |partial: &mut Box<PartialPrefetch>| {
             io_mode == IoMode::CacheOnly
-                && view.get_lsn() <= partial.read_set.lsn + MAX_RESUMED_LSN_COUNT
+                && view.get_lsn() <= partial.read_set.lsn + budget.get_max_resumed_lsn_count()
         };
         let earlier_view;
         let (view, mut read_set, missed_lookups) = match self.partial.take_if(is_resumable) {
