@@ -97,12 +97,13 @@ def close_connections(connection: Connection, has_ended: threading.Event) -> str
     connection.socket.sendall(b"".join(encode_command(f"CLIENT KILL ID {i}") for i in closed_ids))
     for _ in closed_ids:
         connection.read_reply()
-    # The few connections of the generator's probes reconnect at their next use.
-    while (new_count := len(list_active_ids() - closed_ids) - 1) < len(closed_ids) - 10:
-        if has_ended.wait(0.05):
-            break
-    seconds = time.monotonic() - start_time
-    return f"{new_count} of {len(closed_ids)} connections were back after {seconds:.2f} s"
+    seconds = {}
+    for percent in (1, 50, 99):
+        while 100 * len(list_active_ids() - closed_ids) < percent * len(closed_ids):
+            if has_ended.wait(0.02):
+                return f"under {percent}% of the connections are back"
+        seconds[percent] = round(time.monotonic() - start_time, 2)
+    return f"seconds until a percentage of {len(closed_ids)} connections is back: {seconds}"
 
 
 Disturbance = tuple[Callable[[Connection], None], Callable[[Connection, threading.Event], str]]
