@@ -12,7 +12,6 @@ use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinHandle;
 use waybill_engine::{CompletionQueue, ThreadClass};
@@ -61,12 +60,8 @@ impl IoThread {
     fn record_work(&self) {
         let (busy_time, now) = (&mut *self.busy_time.borrow_mut(), Instant::now());
         busy_time.total += now - self.work_start_time.replace(now);
-        (self.scaler).report_busy_time(self.index, busy_time, now, get_thread_cpu_time);
+        self.scaler.report_busy_time(self.index, busy_time, now);
     }
-}
-
-fn get_thread_cpu_time() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("a CPU time is not negative")
 }
 
 thread_local! {
@@ -143,7 +138,7 @@ impl IoThreads {
                 scaler: scaler.clone(),
                 work_start_time: Instant::now().into(),
                 idle_count: Cell::new(0),
-                busy_time: BusyTime::new(Instant::now(), Duration::ZERO).into(),
+                busy_time: BusyTime::new(Instant::now()).into(),
             };
             let run = move || {
                 ThreadClass::Foreground.apply();

@@ -16,8 +16,6 @@ use super::assignment::Assignments;
 const REPORT_INTERVAL: Duration = Duration::from_millis(3);
 /// Each report of this utilization activates one more thread, so a burst doubles them.
 const SATURATED_UTILIZATION: f64 = 0.98;
-/// A thread that has run for less of that time was only preempted, which more threads do not prevent.
-const SATURATED_CPU_SHARE: f64 = 0.7;
 /// The other limits apply to the busiest thread in a period of this length.
 const PERIOD: Duration = Duration::from_millis(150);
 const MAX_UTILIZATION: f64 = 0.8;
@@ -30,18 +28,13 @@ const HOLD_TIME: Duration = Duration::from_secs(2);
 /// The time since `start_time` in which a thread has not waited for events.
 pub struct BusyTime {
     start_time: Instant,
-    /// The CPU time of the thread at `start_time`.
-    start_cpu_time: Duration,
     pub total: Duration,
 }
 
 impl BusyTime {
-    pub fn new(start_time: Instant, start_cpu_time: Duration) -> Self {
-        Self {
-            start_time,
-            start_cpu_time,
-            total: Duration::ZERO,
-        }
+    pub fn new(start_time: Instant) -> Self {
+        let total = Duration::ZERO;
+        Self { start_time, total }
     }
 }
 
@@ -96,32 +89,18 @@ impl ThreadScaler {
 
     /// Evaluates and restarts the `busy_time` of a thread, if its report is due.
     #[inline]
-    pub fn report_busy_time(
-        &self,
-        thread_index: usize,
-        busy_time: &mut BusyTime,
-        now: Instant,
-        get_cpu_time: impl FnOnce() -> Duration,
-    ) {
+    pub fn report_busy_time(&self, thread_index: usize, busy_time: &mut BusyTime, now: Instant) {
         if now - busy_time.start_time >= REPORT_INTERVAL * self.active_count.load(Relaxed) as u32 {
-            let cpu_time = get_cpu_time();
-            self.adjust_active_count(thread_index, busy_time, now, cpu_time);
-            *busy_time = BusyTime::new(now, cpu_time);
+            self.adjust_active_count(thread_index, busy_time, now);
+            *busy_time = BusyTime::new(now);
         }
     }
 
-    fn adjust_active_count(
-        &self,
-        thread_index: usize,
-        report: &BusyTime,
-        now: Instant,
-        cpu_time: Duration,
-    ) {
+    fn adjust_active_count(&self, thread_index: usize, report: &BusyTime, now: Instant) {
         let (mut period, elapsed) = (self.period.lock(), now - report.start_time);
         let totals = &mut period.totals[thread_index];
         *totals = (totals.0 + report.total, totals.1 + elapsed);
-        let is_saturated = report.total.div_duration_f64(elapsed) >= SATURATED_UTILIZATION
-            && (cpu_time - report.start_cpu_time).div_duration_f64(elapsed) >= SATURATED_CPU_SHARE;
+        let is_saturated = report.total.div_duration_f64(elapsed) >= SATURATED_UTILIZATION;
         if !is_saturated && now - period.start_time < PERIOD {
             return;
         }
@@ -155,15 +134,14 @@ mod tests {
     fn simulate_load<const N: usize>(phases: [(f64, usize, u32); N]) -> [usize; N] {
         let (mut now, step) = (Instant::now(), Duration::from_millis(1));
         let scaler = ThreadScaler::new(8, now);
-        let mut threads = [now; 8].map(|now| BusyTime::new(now, Duration::ZERO));
+        let mut threads = [now; 8].map(BusyTime::new);
         phases.map(|(load, max_busy_count, duration_ms)| {
             for _ in 0..duration_ms {
                 now += step;
                 let busy_count = scaler.active_count.load(Relaxed).min(max_busy_count);
                 for (index, busy_time) in threads[..busy_count].iter_mut().enumerate() {
                     busy_time.total += step.mul_f64(f64::min(load / busy_count as f64, 1.0));
-                    let cpu_time = busy_time.start_cpu_time + busy_time.total;
-                    scaler.report_busy_time(index, busy_time, now, || cpu_time);
+                    scaler.report_busy_time(index, busy_time, now);
                 }
             }
             scaler.active_count.load(Relaxed)
@@ -179,20 +157,6 @@ mod tests {
     #[test]
     fn thread_stays_active_if_the_others_would_be_nearly_saturated() {
         assert_eq!(simulate_load([(0.78, 8, 5000), (0.7, 8, 2500)]), [2, 1]);
-    }
-
-    #[test]
-    fn preempted_thread_activates_no_other() {
-        for (cpu_ms, expected_count) in [(1, 1), (10, 2)] {
-            let (start_time, elapsed) = (Instant::now(), Duration::from_millis(10));
-            let scaler = ThreadScaler::new(8, start_time);
-            scaler.active_count.store(1, Relaxed);
-            let mut busy_time = BusyTime::new(start_time, Duration::ZERO);
-            busy_time.total = elapsed;
-            let get_cpu_time = || Duration::from_millis(cpu_ms);
-            scaler.report_busy_time(0, &mut busy_time, start_time + elapsed, get_cpu_time);
-            assert_eq!(scaler.active_count.load(Relaxed), expected_count);
-        }
     }
 
     #[test]
