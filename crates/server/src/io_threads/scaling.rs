@@ -110,13 +110,13 @@ impl ThreadScaler {
         period.needed_count = period.needed_count.max(needed_count);
         let is_overloaded = is_saturated || utilization > MAX_UTILIZATION;
         let has_surplus = !is_overloaded && period.needed_count < count;
-        let is_due = now - period.surplus_start_time >= HOLD_TIME;
         if is_overloaded {
             count = (count + 1).min(self.thread_count);
-        } else if has_surplus && is_due {
-            count = period.needed_count;
+        } else if has_surplus && now - period.surplus_start_time >= HOLD_TIME {
+            // Moving the connections of several threads at once can saturate the others.
+            count -= 1;
         }
-        if !has_surplus || is_due {
+        if !has_surplus {
             (period.surplus_start_time, period.needed_count) = (now, 1);
         }
         period.start_time = now;
@@ -150,7 +150,7 @@ mod tests {
 
     #[test]
     fn active_threads_follow_the_load() {
-        let phases = [(0.1, 8, 2500), (20.0, 8, 50), (1.2, 8, 4500), (2.2, 8, 500)];
+        let phases = [(0.1, 8, 3500), (20.0, 8, 50), (1.2, 8, 6000), (2.2, 8, 500)];
         assert_eq!(simulate_load(phases), [1, 8, 2, 3]);
     }
 
@@ -160,16 +160,22 @@ mod tests {
     }
 
     #[test]
+    fn threads_are_deactivated_one_at_a_time() {
+        let period = (0.1, 8, 170);
+        assert_eq!(simulate_load([(0.1, 8, 1950), period, period]), [8, 7, 6]);
+    }
+
+    #[test]
     fn one_saturated_thread_activates_all_others() {
-        assert_eq!(simulate_load([(0.1, 8, 2500), (1.0, 1, 1000)]), [1, 8]);
+        assert_eq!(simulate_load([(0.1, 8, 3500), (1.0, 1, 1000)]), [1, 8]);
     }
 
     #[test]
     fn threads_stay_active_between_frequent_bursts() {
         let (calm, burst) = ((0.5, 8, 1000), (3.0, 8, 300));
-        let counts = simulate_load([calm, calm, calm, burst, calm, burst, calm]);
+        let counts = simulate_load([(0.5, 8, 4000), burst, calm, burst, calm]);
         assert!(
-            counts[2] == 1 && counts[3..].iter().all(|&count| count >= 4),
+            counts[0] == 1 && counts[1..].iter().all(|&count| count >= 4),
             "{counts:?}"
         );
     }
