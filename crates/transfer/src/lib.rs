@@ -1,4 +1,4 @@
-//! Imports and exports tables as CSV or JSON Lines.
+//! Imports and exports tables as CSV, JSON Lines or Parquet.
 //!
 //! Invariants:
 //! - An import is one transaction, and each file is applied at most once for each run id.
@@ -39,6 +39,8 @@ enum Format {
     Tsv,
     /// One JSON object per line.
     Jsonl,
+    /// Apache Parquet, with typed columns.
+    Parquet,
 }
 
 impl Format {
@@ -47,6 +49,7 @@ impl Format {
             "csv" => Some(Self::Csv),
             "tsv" => Some(Self::Tsv),
             "jsonl" | "ndjson" | "json" => Some(Self::Jsonl),
+            "parquet" => Some(Self::Parquet),
             _ => None,
         }
     }

@@ -1,11 +1,13 @@
-//! Writes tables as of one snapshot. The caller's task fetches pages, several threads format them,
-//! and one writes them in order.
+//! Writes tables as of one snapshot.
 
 mod chunks;
 mod destination;
 mod directory;
+mod fields;
 mod lock;
 mod outputs;
+mod pages;
+mod parquet_file;
 mod rows;
 
 use std::fmt;
@@ -14,25 +16,21 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use tokio::sync::{mpsc, oneshot};
-use tokio::task::spawn_blocking;
-use waybill_client::{Client, Lsn, PagedScan, RowPage, Scan, Snapshot, TableDefinition};
+use waybill_client::{Client, Lsn, RowPage, Scan, Snapshot, TableDefinition};
 
-use self::chunks::{Chunk, ChunkEncoder, ChunkWriter};
+use self::chunks::{ChunkEncoder, ChunkWriter};
+use self::fields::RowFields;
 use self::outputs::Outputs;
+pub use self::pages::read_next_page;
+use self::pages::{PageSource, Parts};
+use self::parquet_file::{ParquetEncoder, ROW_GROUP_BYTES};
 use self::rows::{CsvOptions, RowFormatter};
 use crate::job::{Job, KeyOptions, plan_jobs};
 use crate::manifest::Manifest;
-use crate::{
-    Format, STANDARD_STREAM, get_content_extension, has_gzip_extension, ignore_memory_refusal,
-};
+use crate::{Format, STANDARD_STREAM, get_content_extension, has_gzip_extension};
 
-/// The number of pages that are being formatted, or that wait for the output.
-const QUEUE_CAPACITY: usize = 4;
-const PAGE_BYTES: usize = 1 << 20;
-const MAX_PAGE_ROW_COUNT: usize = 4096;
 /// CSV under such a name would be a file that its program cannot open.
-const BINARY_EXTENSIONS: [&str; 8] = ["bz2", "ods", "parquet", "xls", "xlsx", "xz", "zip", "zst"];
+const BINARY_EXTENSIONS: [&str; 7] = ["bz2", "ods", "xls", "xlsx", "xz", "zip", "zst"];
 
 /// What to export, and where.
 #[derive(Clone, Debug, clap::Args)]
@@ -90,12 +88,16 @@ impl ExportOptions {
 
 fn choose_format(file: &Path, format: Option<Format>) -> Result<Format> {
     if let Some(format) = format.or(Format::from_extension(file)) {
+        ensure!(
+            format != Format::Parquet || !has_gzip_extension(file),
+            "Parquet is compressed already, and its readers do not open .gz; export to .parquet"
+        );
         return Ok(format);
     }
     let extension = get_content_extension(file).unwrap_or_default();
     ensure!(
         !BINARY_EXTENSIONS.contains(&&*extension),
-        "cannot write a .{extension} file; export to .csv, .tsv or .jsonl, each also with .gz"
+        "cannot write a .{extension} file; export to .parquet, or to .csv, .tsv or .jsonl, each also with .gz"
     );
     Ok(Format::Csv)
 }
@@ -160,25 +162,49 @@ async fn write_files(
         let format = choose_format(&job.file, options.format)?;
         let (file, is_stream) =
             (outputs.add_file(&job.file)).with_context(|| describe_file(job))?;
-        let formatter = Arc::new(RowFormatter::new(
-            format,
-            options.csv,
-            job,
-            options.row_versions,
-        )?);
-        let encoder = ChunkEncoder {
-            terminator: formatter.get_terminator(),
-            is_gzip: has_gzip_extension(&job.file),
-            is_stream,
-        };
-        let header = formatter.format_header();
-        let (part_sender, parts) = mpsc::channel(QUEUE_CAPACITY);
-        let writer = spawn_blocking(move || write_file(&file, encoder, header, parts));
+        let fields = RowFields::new(job, format, options.row_versions)?;
         let prefix = options.get_prefix();
-        let pages = snapshot.scan_pages(Scan::new(&job.table.name, 1).with_prefix(prefix));
-        let encode_page = move |page| Ok(encoder.encode_lines(formatter.format_page(&page)?)?);
-        let fetched = fetch_pages(pages, encode_page, part_sender, &report_progress).await;
-        writer.await?.with_context(|| describe_file(job))?;
+        let source = PageSource {
+            pages: snapshot.scan_pages(Scan::new(&job.table.name, 1).with_prefix(prefix)),
+            report_progress: &report_progress,
+        };
+        let sync_file = move |file: &File| if is_stream { Ok(()) } else { file.sync_all() };
+        let (fetched, written) = if format == Format::Parquet {
+            let encoder = Arc::new(ParquetEncoder::new(fields, &job.table.name, lsn)?);
+            let writer = encoder.clone();
+            let write_parts = move |parts| {
+                Ok(writer
+                    .write_file(&file, parts)
+                    .map(|()| sync_file(&file))??)
+            };
+            (source.write_rows(
+                ROW_GROUP_BYTES,
+                move |pages| encoder.encode_row_group(pages),
+                write_parts,
+            ))
+            .await
+        } else {
+            let formatter = RowFormatter::new(format, options.csv, fields);
+            let encoder = ChunkEncoder {
+                terminator: formatter.get_terminator(),
+                is_gzip: has_gzip_extension(&job.file),
+                is_stream,
+            };
+            let header = formatter.format_header();
+            let write_parts = move |mut parts: Parts<_>| {
+                let mut writer = ChunkWriter::start(&file, encoder)?;
+                if !header.is_empty() {
+                    writer.write_chunk(&encoder.encode_lines(header)?)?;
+                }
+                parts.try_for_each(|chunk| anyhow::Ok(writer.write_chunk(&chunk?)?))?;
+                Ok(sync_file(writer.finish()?)?)
+            };
+            let encode_part = move |pages: &[RowPage]| {
+                Ok(encoder.encode_lines(formatter.format_page(&pages[0])?)?)
+            };
+            source.write_rows(0, encode_part, write_parts).await
+        };
+        written.with_context(|| describe_file(job))?;
         let manifest = Manifest {
             table: job.table.name.clone(),
             lsn,
@@ -188,70 +214,6 @@ async fn write_files(
         row_count += manifest.row_count;
     }
     Ok((ExportReport { lsn, row_count }, outputs))
-}
-
-enum OutputPart {
-    /// A page that is being formatted.
-    Chunk(oneshot::Receiver<Result<Chunk>>),
-    End,
-}
-
-/// If `parts` closes before its end, the output stays unterminated and the sender has the error.
-fn write_file(
-    file: &File,
-    encoder: ChunkEncoder,
-    header: Vec<u8>,
-    mut parts: mpsc::Receiver<OutputPart>,
-) -> Result<()> {
-    let mut writer = ChunkWriter::start(file, encoder)?;
-    if !header.is_empty() {
-        writer.write_chunk(&encoder.encode_lines(header)?)?;
-    }
-    loop {
-        match parts.blocking_recv() {
-            Some(OutputPart::Chunk(chunk)) => writer.write_chunk(&chunk.blocking_recv()??)?,
-            Some(OutputPart::End) if encoder.is_stream => return Ok(writer.finish().map(drop)?),
-            Some(OutputPart::End) => return Ok(writer.finish()?.sync_all()?),
-            None => return Ok(()),
-        }
-    }
-}
-
-/// Returns the next page, and sets the limit of the following one from the size of its rows.
-pub async fn read_next_page(pages: &mut PagedScan<'_>) -> Result<Option<RowPage>> {
-    loop {
-        let Some(page) = ignore_memory_refusal(pages.next_encoded_page().await)? else {
-            continue;
-        };
-        if let Some(page) = &page {
-            pages.set_limit(
-                (page.get_row_count() * PAGE_BYTES / page.get_length())
-                    .clamp(1, MAX_PAGE_ROW_COUNT),
-            );
-        }
-        return Ok(page);
-    }
-}
-
-/// Returns the number of rows.
-async fn fetch_pages(
-    mut pages: PagedScan<'_>,
-    encode_page: impl FnOnce(RowPage) -> Result<Chunk> + Clone + Send + 'static,
-    part_sender: mpsc::Sender<OutputPart>,
-    report_progress: impl Fn(u64),
-) -> Result<u64> {
-    let mut total_row_count = 0;
-    while let Some(page) = read_next_page(&mut pages).await? {
-        let row_count = page.get_row_count();
-        total_row_count += row_count as u64;
-        report_progress(row_count as u64);
-        let (chunk_sender, chunk) = oneshot::channel();
-        part_sender.send(OutputPart::Chunk(chunk)).await?;
-        let encode_page = encode_page.clone();
-        spawn_blocking(move || chunk_sender.send(encode_page(page)));
-    }
-    part_sender.send(OutputPart::End).await?;
-    Ok(total_row_count)
 }
 
 #[cfg(test)]

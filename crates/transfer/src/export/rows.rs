@@ -1,21 +1,18 @@
-//! Formats rows in either format. Every column appears in every row, so that an import of the
+//! Formats rows as lines of text. Every column appears in every row, so that an import of the
 //! file omits none.
 
 use std::borrow::Cow;
 
-use anyhow::{Context, Result, bail, ensure};
-use memchr::memmem;
-use waybill_client::{ColumnType, RowPage, RowRef};
+use anyhow::Result;
+use waybill_client::RowPage;
 
+use super::fields::RowFields;
+use crate::Format;
 use crate::ambiguity::{is_header, may_enclose_rows};
-use crate::job::Job;
 use crate::notation::{
-    escape_cell, format_bytes, format_text, is_same_name, needs_quotes, parse_key, quote_excerpt,
-    write_json_string, write_quoted,
+    escape_cell, format_bytes, needs_quotes, parse_key, write_json_string, write_quoted,
 };
-use crate::typed_cells::parse_typed_cell;
 use crate::values::FieldValue as Value;
-use crate::{Format, VERSION_FIELD};
 
 const BYTE_ORDER_MARK: &str = "\u{feff}";
 
@@ -34,52 +31,32 @@ pub struct CsvOptions {
 pub struct RowFormatter {
     format: Format,
     options: CsvOptions,
-    job: Job,
-    /// For each column, the part of the key whose field has its name and so stands for both.
-    key_part_indexes: Vec<Option<usize>>,
-    field_names: Vec<String>,
-    has_versions: bool,
+    fields: RowFields,
     /// The bytes that precede the value of each field in a JSON object.
     json_prefixes: Vec<Vec<u8>>,
 }
 
 impl RowFormatter {
-    pub fn new(format: Format, options: CsvOptions, job: &Job, has_versions: bool) -> Result<Self> {
-        let columns = job.table.columns.iter().map(|(name, _)| name);
-        let find_key_part =
-            |name: &String| job.key_names.iter().position(|key_name| key_name == name);
-        let other_columns = columns.clone().filter(|name| find_key_part(name).is_none());
-        let mut field_names: Vec<_> = job.key_names.iter().chain(other_columns).cloned().collect();
-        if has_versions {
-            ensure!(
-                !(field_names.iter()).any(|name| is_same_name(name, VERSION_FIELD)),
-                "--row-versions adds the field {VERSION_FIELD}, which table {} already has",
-                job.table.name
-            );
-            field_names.push(VERSION_FIELD.to_owned());
-        }
-        let json_prefixes = field_names.iter().enumerate().map(|(index, name)| {
+    pub fn new(format: Format, options: CsvOptions, fields: RowFields) -> Self {
+        let json_prefixes = fields.names.iter().enumerate().map(|(index, name)| {
             let mut prefix = vec![if index == 0 { b'{' } else { b',' }];
             write_json_string(&mut prefix, name);
             prefix.push(b':');
             prefix
         });
-        Ok(Self {
+        Self {
             format,
             options,
-            job: job.clone(),
-            key_part_indexes: columns.map(find_key_part).collect(),
             json_prefixes: json_prefixes.collect(),
-            field_names,
-            has_versions,
-        })
+            fields,
+        }
     }
 
     /// Returns the last bytes of every line, without which an import refuses the line.
     pub fn get_terminator(&self) -> &'static [u8] {
         match self.format {
-            Format::Csv | Format::Tsv => b"\n",
             Format::Jsonl => b"}\n",
+            _ => b"\n",
         }
     }
 
@@ -90,7 +67,11 @@ impl RowFormatter {
             if self.options.byte_order_mark {
                 output.extend_from_slice(BYTE_ORDER_MARK.as_bytes());
             }
-            let names = self.field_names.iter().map(|name| Value::Text(name.into()));
+            let names = self
+                .fields
+                .names
+                .iter()
+                .map(|name| Value::Text(name.into()));
             self.write_line(&mut output, &names.collect::<Vec<_>>());
         }
         output
@@ -99,13 +80,18 @@ impl RowFormatter {
     /// Returns one line for each row of `page`.
     pub fn format_page(&self, page: &RowPage) -> Result<Vec<u8>> {
         let mut output = Vec::with_capacity(page.get_length());
-        let mut values = Vec::new();
-        page.visit_rows(|row| {
-            values.clear();
-            (self.collect_values(row, &mut values))
-                .with_context(|| format!("row {}", quote_excerpt(&format_text(row.key))))?;
-            self.write_line(&mut output, &values);
-            anyhow::Ok(())
+        self.fields.visit_rows(page, |values| {
+            if self.format != Format::Jsonl
+                && is_header(
+                    values.iter().map(Value::as_bytes),
+                    self.fields.names.iter().map(String::as_str),
+                )
+                && let Value::Text(part) = &values[0]
+            {
+                values[0] = Value::Text(format_bytes(&parse_key(part)?).into());
+            }
+            self.write_line(&mut output, values);
+            Ok(())
         })?;
         Ok(output)
     }
@@ -115,6 +101,7 @@ impl RowFormatter {
             Format::Csv => self.write_cells(output, values, b','),
             Format::Tsv => self.write_cells(output, values, b'\t'),
             Format::Jsonl => self.write_members(output, values),
+            Format::Parquet => unreachable!("Parquet has no lines"),
         }
         output.extend_from_slice(self.get_terminator());
     }
@@ -154,68 +141,5 @@ impl RowFormatter {
             output.extend_from_slice(prefix);
             value.write_json(output);
         }
-    }
-
-    /// Appends the value of each field to `values`. A reply lists columns in the table's order.
-    fn collect_values<'a>(&self, row: &RowRef<'a>, values: &mut Vec<Value<'a>>) -> Result<()> {
-        self.split_key(row.key, values)?;
-        let mut stored = row.columns.iter().peekable();
-        let columns = self.job.table.columns.iter().zip(&self.key_part_indexes);
-        for ((column, column_type), key_part_index) in columns {
-            let entry = stored.next_if(|(name, _)| *name == column.as_bytes());
-            let bytes = entry.map(|&(_, bytes)| bytes);
-            let value = Value::from_column(*column_type, bytes)?;
-            match key_part_index {
-                None => values.push(value),
-                Some(index) => ensure!(
-                    is_same_value(&values[*index], *column_type, bytes),
-                    "column {column} differs from the part of the key that has its name; give \
-                     the part another name in --key"
-                ),
-            }
-        }
-        if let Some((name, _)) = stored.next() {
-            let name = String::from_utf8_lossy(name);
-            bail!("column {name} is not in the table's definition");
-        }
-        if self.has_versions {
-            values.push(Value::Digits(row.version.to_string().into_bytes().into()));
-        }
-        if self.format != Format::Jsonl
-            && is_header(
-                values.iter().map(Value::as_bytes),
-                self.field_names.iter().map(String::as_str),
-            )
-            && let Value::Text(part) = &values[0]
-        {
-            values[0] = Value::Text(format_bytes(&parse_key(part)?).into());
-        }
-        Ok(())
-    }
-
-    fn split_key<'a>(&self, mut key: &'a [u8], values: &mut Vec<Value<'a>>) -> Result<()> {
-        let separator = &self.job.key_separator;
-        for _ in 1..self.job.key_names.len() {
-            let length = memmem::find(key, separator.as_bytes()).with_context(|| {
-                let part_count = self.job.key_names.len();
-                format!("the key does not have {part_count} parts separated by {separator:?}")
-            })?;
-            values.push(Value::from_key(&key[..length]));
-            key = &key[length + separator.len()..];
-        }
-        values.push(Value::from_key(key));
-        Ok(())
-    }
-}
-
-/// Returns whether an import of the field `key_part` would give a column the value `bytes`.
-fn is_same_value(key_part: &Value, column_type: ColumnType, bytes: Option<&[u8]>) -> bool {
-    let (Value::Text(part), Some(bytes)) = (key_part, bytes) else {
-        return false;
-    };
-    match column_type {
-        ColumnType::Text | ColumnType::Bytes => parse_key(part).is_ok_and(|part| *part == *bytes),
-        _ => parse_typed_cell(column_type, part)
-            .is_ok_and(|integer| *column_type.format_integer(integer) == *bytes),
     }
 }

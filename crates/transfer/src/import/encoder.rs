@@ -1,4 +1,4 @@
-//! Checks the rows of either format and encodes them as batches of operations.
+//! Checks the rows of any format and encodes them as batches of operations.
 //!
 //! Everything for which the primary could reject a row is checked here, where its line is known.
 
@@ -169,10 +169,9 @@ impl<'a> RowEncoder<'a> {
         Ok(())
     }
 
-    /// Returns whether `field` is a `BOOL` column.
-    pub fn is_bool(&self, field: &Field) -> bool {
-        (field.column_index)
-            .is_some_and(|index| self.job.table.columns[index].1 == ColumnType::Bool)
+    /// Returns the type of the column of `field`, if it has one.
+    pub fn get_column_type(&self, field: &Field) -> Option<ColumnType> {
+        Some(self.job.table.columns[field.column_index?].1)
     }
 
     fn add_value<'row>(

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Deserialize;
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
+use waybill_client::ColumnType;
 
 use super::blocks::{BLOCK_BYTES, Block, encode_blocks};
 use super::encoder::{EncodedRows, RowEncoder, RowVec};
@@ -122,7 +123,9 @@ fn encode_line(
                 members[index].1
             ),
             Ok(text) => Ok(text.as_deref()),
-            Err(_) if encoder.is_bool(&fields[index]) => Ok(Some(members[index].1.get())),
+            Err(_) if encoder.get_column_type(&fields[index]) == Some(ColumnType::Bool) => {
+                Ok(Some(members[index].1.get()))
+            }
             Err(error) => bail!("{error}"),
         },
     )

@@ -10,6 +10,7 @@ mod encoder;
 mod fields;
 mod json_rows;
 mod options;
+mod parquet_rows;
 mod read_ahead;
 mod reader;
 mod receipt;

@@ -11,7 +11,7 @@ use super::decoder::decode_input;
 use super::encoder::{Batch, EncodedRows, RowEncoder, check_duplicate_keys, check_duplicate_rows};
 use super::read_ahead::ReadAhead;
 use super::source::Source;
-use super::{ImportOptions, csv_rows, json_rows};
+use super::{ImportOptions, csv_rows, json_rows, parquet_rows};
 use crate::Format;
 use crate::job::Job;
 use crate::manifest::MANIFEST_SUFFIX;
@@ -122,24 +122,12 @@ fn read_inputs(
 
 /// Passes the rows of `input` to `send_batch`, and returns their number.
 pub fn encode_rows(
-    input: impl Read + Send,
+    mut input: impl Read + Send,
     job: &Job,
     options: &ImportOptions,
     is_comparing: &AtomicBool,
     mut send_batch: impl FnMut(Batch) -> Result<()>,
 ) -> Result<u64> {
-    let (mut text, encoding) = decode_input(input, options.encoding.unwrap_or(encoding_rs::UTF_8))?;
-    let mut sample = Vec::new();
-    (&mut text).take(SAMPLE_BYTES).read_to_end(&mut sample)?;
-    if (ARCHIVE_SIGNATURES.iter()).any(|signature| sample.starts_with(signature)) {
-        bail!("the file is a workbook or an archive; save it as CSV, or decompress it");
-    }
-    let format = options.format.or(Format::from_extension(&job.file));
-    let is_json = match format {
-        Some(format) => format == Format::Jsonl,
-        None => matches!(sample.trim_ascii_start(), [b'{' | b'[', ..]),
-    };
-    let text = io::Cursor::new(&sample).chain(text);
     let encoder = RowEncoder::new(job, options, is_comparing);
     let (mut row_count, mut key_hashes, mut row_hashes) = (0, Vec::new(), Vec::new());
     let consume_rows = |rows: EncodedRows| {
@@ -150,11 +138,23 @@ pub fn encode_rows(
             send_batch(batch)
         })
     };
-    if is_json {
-        json_rows::read_rows(text, &encoder, consume_rows)?;
+    let format = options.format.or(Format::from_extension(&job.file));
+    let mut signature = Vec::new();
+    (input
+        .by_ref()
+        .take(parquet_rows::SIGNATURE.len() as u64 + 1))
+    .read_to_end(&mut signature)?;
+    // A header can start with those letters too, but not with the control character that follows them.
+    let has_signature = matches!(
+        signature.strip_prefix(parquet_rows::SIGNATURE),
+        Some([0x15 | 0x16])
+    );
+    let input = io::Cursor::new(signature).chain(input);
+    let is_json = if has_signature || format == Some(Format::Parquet) {
+        parquet_rows::read_rows(input, &encoder, consume_rows).map(|()| false)?
     } else {
-        csv_rows::read_rows(text, &sample, encoding, format, &encoder, consume_rows)?;
-    }
+        read_text_rows(input, format, &encoder, consume_rows)?
+    };
     check_duplicate_keys(key_hashes)?;
     check_duplicate_rows(row_hashes)?;
     if let Some(expected_count) = job.exported_row_count {
@@ -172,4 +172,32 @@ pub fn encode_rows(
         "the file is empty; --expect-rows accepts it"
     );
     Ok(row_count)
+}
+
+/// Returns whether the input is JSON Lines.
+fn read_text_rows(
+    input: impl Read + Send,
+    format: Option<Format>,
+    encoder: &RowEncoder,
+    consume_rows: impl FnMut(EncodedRows) -> Result<()>,
+) -> Result<bool> {
+    let (mut text, encoding) = decode_input(
+        input,
+        encoder.options.encoding.unwrap_or(encoding_rs::UTF_8),
+    )?;
+    let mut sample = Vec::new();
+    (&mut text).take(SAMPLE_BYTES).read_to_end(&mut sample)?;
+    if (ARCHIVE_SIGNATURES.iter()).any(|signature| sample.starts_with(signature)) {
+        bail!("the file is a workbook or an archive; save it as CSV, or decompress it");
+    }
+    let is_json = match format {
+        Some(format) => format == Format::Jsonl,
+        None => matches!(sample.trim_ascii_start(), [b'{' | b'[', ..]),
+    };
+    let text = io::Cursor::new(&sample).chain(text);
+    match is_json {
+        true => json_rows::read_rows(text, encoder, consume_rows)?,
+        false => csv_rows::read_rows(text, &sample, encoding, format, encoder, consume_rows)?,
+    }
+    Ok(is_json)
 }

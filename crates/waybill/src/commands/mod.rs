@@ -44,9 +44,9 @@ pub enum Command {
     Member(member::Options),
     /// List or change the named users and their rights.
     User(user::Options),
-    /// Load CSV or JSON Lines files into tables, in one transaction and at most once.
+    /// Load CSV, JSON Lines or Parquet files into tables, in one transaction and at most once.
     Import(import::Options),
-    /// Write one snapshot of tables as CSV or JSON Lines.
+    /// Write one snapshot of tables as CSV, JSON Lines or Parquet.
     Export(export::Options),
     /// Print committed changes as JSON Lines, as they happen.
     Tail(tail::Options),
