@@ -36,7 +36,7 @@ Beyond the retention, an outage still cost a copy although a continuous backup h
 
 | Option | Result |
 |---|---|
-| The running follower switches to the archive when its upstream offers a seed | Not built. It puts object storage into the follower's state machine and its simulation |
+| The running follower switches to the archive when its upstream offers a seed | Built [later](seed-alternatives.md), beside this step. We feared that it puts object storage into the follower's state machine and its simulation |
 | **A step before the node starts** | Chosen. It appends archived frames as an upstream would, and the ordinary handshake then judges the result |
 
 The step covers a machine that was down, which is the usual long outage, and an empty follower. It does not cover a running follower that was cut off for longer than the retention.

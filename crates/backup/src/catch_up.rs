@@ -14,7 +14,9 @@ use waybill_client::{Connection, Connector};
 use waybill_engine::{
     CheckpointPin, Database, DatabaseOptions, DiskLevel, STORE_DIRECTORY_NAME, SystemClock,
 };
-use waybill_replication::{NewFollower, NodeError, Role, StoppedNode, read_database_id};
+use waybill_replication::{
+    NewFollower, NodeError, Role, StoppedNode, append_archived_batch, read_database_id,
+};
 use waybill_store::{install_checkpoint, read_checkpoint};
 use waybill_vfs::SharedFileSystem;
 use waybill_wal::{DatabaseId, FrameBatch, Lsn};
@@ -46,11 +48,11 @@ pub struct StartingFollower<'a> {
 }
 
 /// What `INFO` says of the upstream.
-struct Upstream {
+pub(crate) struct Upstream {
     database_id: String,
     log_term: u64,
     /// A follower whose log ends here, or later, needs no seed.
-    start_lsn: Lsn,
+    pub start_lsn: Lsn,
 }
 
 impl StartingFollower<'_> {
@@ -94,23 +96,7 @@ impl StartingFollower<'_> {
     }
 
     async fn fetch_upstream(&self) -> Result<Upstream> {
-        let address = self.upstream_address;
-        let fetch_info = async {
-            Connection::connect_with(address, self.connector)
-                .await?
-                .get_info()
-                .await
-        };
-        let info = tokio::time::timeout(UPSTREAM_TIMEOUT, fetch_info).await;
-        let info = info.with_context(|| format!("the upstream {address} does not answer"))??;
-        Ok(Upstream {
-            database_id: info.get("database_id").unwrap_or_default().to_owned(),
-            log_term: info.get_log_term(),
-            start_lsn: info
-                .get_u64("first_retained_lsn")
-                .unwrap_or(0)
-                .saturating_sub(1),
-        })
+        fetch_upstream(self.upstream_address, self.connector).await
     }
 
     /// Returns an LSN that the follower's log reaches, or `None` if it has no database.
@@ -219,8 +205,27 @@ impl StartingFollower<'_> {
     }
 }
 
+pub(crate) async fn fetch_upstream(address: &str, connector: &Connector) -> Result<Upstream> {
+    let fetch_info = async {
+        Connection::connect_with(address, connector)
+            .await?
+            .get_info()
+            .await
+    };
+    let info = tokio::time::timeout(UPSTREAM_TIMEOUT, fetch_info).await;
+    let info = info.with_context(|| format!("the upstream {address} does not answer"))??;
+    Ok(Upstream {
+        database_id: info.get("database_id").unwrap_or_default().to_owned(),
+        log_term: info.get_log_term(),
+        start_lsn: info
+            .get_u64("first_retained_lsn")
+            .unwrap_or(0)
+            .saturating_sub(1),
+    })
+}
+
 /// Returns the newest archived history, which must continue after `lsn`.
-async fn list_log_after(repository: &Repository, lsn: Lsn) -> Result<LogPath> {
+pub(crate) async fn list_log_after(repository: &Repository, lsn: Lsn) -> Result<LogPath> {
     let first_lsn = lsn.saturating_sub(MAX_FRAME_COUNT);
     let mut listing = repository.list_log_from(first_lsn, &HashSet::new()).await?;
     let find_path = |objects| {
@@ -236,19 +241,8 @@ async fn list_log_after(repository: &Repository, lsn: Lsn) -> Result<LogPath> {
 }
 
 fn append_batch(database: &Database, batch: FrameBatch) -> Result<()> {
-    if batch.is_empty() {
-        return Ok(());
-    }
-    let (previous, expected) = (batch.get_previous(), database.get_appended_position());
-    ensure!(
-        previous == expected,
-        "the archive has {previous}, but the follower's log ends at {expected}"
-    );
     wait_until(database, || database.has_append_capacity())?;
-    let last_lsn = batch.get_last().lsn;
-    database.append_frames(batch);
-    database.advance_quorum_lsn(last_lsn);
-    Ok(())
+    append_archived_batch(database, batch).map_err(anyhow::Error::msg)
 }
 
 /// Fails if the database stops, or its disk is full.

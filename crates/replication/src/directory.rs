@@ -213,6 +213,15 @@ pub(crate) fn find_damaged_directory(
     Ok(directory.join(name.expect("the directory has finitely many entries")))
 }
 
+/// Removes the log and the store of a node whose node file says that they hold nothing.
+pub(crate) fn remove_database_directories(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+) -> Result<(), StorageError> {
+    (DATABASE_DIRECTORIES.iter())
+        .try_for_each(|(name, _)| remove_subdirectory(file_system, directory, name))
+}
+
 /// Removes all files of a seed that was not switched to.
 pub(crate) fn remove_seed_directories(
     file_system: &dyn FileSystem,

@@ -49,6 +49,7 @@ pub use error::{NodeError, Unavailable};
 pub use failover::{
     AdminCommand, AdminError, AdminResult, Call, CallId, JUMP_LENGTH, LoggedChange, PromoteOptions,
 };
+pub use follower::archive::{ArchivedFrames, LogArchive, append_archived_batch};
 pub use lag::UNKNOWN_LAG;
 pub use new_follower::NewFollower;
 pub use node::Node;

@@ -1,10 +1,13 @@
 //! The configuration of a node.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use waybill_engine::DatabaseOptions;
 use waybill_net::Connector;
+
+use crate::LogArchive;
 
 /// The configuration of a node.
 #[derive(Clone, Default)]
@@ -31,6 +34,8 @@ pub struct NodeOptions {
     pub trust_copied_directory: bool,
     /// The password and TLS settings of connections to other nodes.
     pub connector: Connector,
+    /// Where a follower finds the log that its upstream no longer retains.
+    pub log_archive: Option<Arc<dyn LogArchive>>,
     /// The configuration of the database.
     pub database: DatabaseOptions,
     /// Intervals and timeouts.

@@ -57,7 +57,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use waybill_engine::DatabaseOptions;
 use waybill_net::Connector;
 pub use waybill_protocol::parse_duration;
-use waybill_replication::{Node, NodeError};
+use waybill_replication::{LogArchive, Node, NodeError};
 use waybill_vfs::OsFileSystem;
 
 use context::ServerContext;
@@ -156,6 +156,8 @@ pub struct ServerHooks {
     pub release_free_heap: fn(),
     /// Runs before the node listens, and while SIGTERM still ends the process at once.
     pub prepare_directory: fn(&ServeOptions, &DatabaseOptions, &Connector),
+    /// Returns where a running follower finds the log that its upstream no longer has.
+    pub create_log_archive: fn(&ServeOptions, &Connector) -> Option<Arc<dyn LogArchive>>,
     /// Parses the options again, and applies their log level.
     pub reload_options: fn() -> Result<ServeOptions, String>,
     /// Can keep `--bootstrap` from creating a database. The error is the reason.
@@ -188,7 +190,8 @@ pub fn run_server(mut options: ServeOptions, hooks: ServerHooks) -> Result<(), S
         .map(|name| runtime.block_on(Listener::bind(name, &security)))
         .transpose()?;
     let advertise_address = options.check_advertised_address(address)?;
-    let node_options = options.get_node_options(advertise_address, connector.clone(), &limits);
+    let mut node_options = options.get_node_options(advertise_address, connector.clone(), &limits);
+    node_options.log_archive = (hooks.create_log_archive)(&options, &connector);
     let own_addresses = [&node_options.advertise_address, &address.to_string()];
     if let Some(upstream) = options
         .follow

@@ -59,7 +59,7 @@ pub struct ServeOptions {
     /// over zones [default, or if empty: a zone of its own]
     #[arg(long, value_name = "NAME", value_parser = parse_zone)]
     pub zone: Option<String>,
-    /// Before a follower starts, take its first copy, and the log that its upstream no longer has,
+    /// Take a follower's first copy, and the log that its upstream no longer has,
     /// from this backup: a directory, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "LOCATION")]
     pub repository: Option<String>,
@@ -164,6 +164,7 @@ impl ServeOptions {
         limits: &ResourceLimits,
     ) -> NodeOptions {
         NodeOptions {
+            log_archive: None,
             data_directory: self.data_dir.clone(),
             advertise_address,
             follow: self.follow.clone(),

@@ -5,6 +5,7 @@
 //! | a network error, silence, or a transient rejection | reconnects |
 //! | damage in transit | counts it and reconnects, which requests the same bytes again |
 //! | a log that grows faster than a seed receives it | keeps the copied files, and backs off |
+//! | the offer of a seed, while an archive may have the missing log | reads that, and reconnects |
 //! | a diverged verdict | saves and removes its last frames, and reconnects |
 //! | a duplicate node id | takes a new one, and reconnects |
 //! | a foreign, forked or ahead verdict | halts, and keeps offering its position |
@@ -108,6 +109,10 @@ impl Follower {
                 self.selector.set_next_attempt_time(now + delay);
                 close_reason = Some(CloseReason::Transient(reason));
                 (message, None)
+            }
+            Interruption::Archive => {
+                let address = address.to_owned();
+                return self.start_archive(now, &address);
             }
             Interruption::Seed(SeedFailure::Fatal(error)) => {
                 self.fail_seed();

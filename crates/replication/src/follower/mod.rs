@@ -1,5 +1,6 @@
 //! Keeps a follower connected: chooses upstreams, and runs a seed or a rejoin.
 
+pub(crate) mod archive;
 mod interruption;
 
 use std::sync::Arc;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use waybill_engine::Epoch;
 use waybill_wal::{LogPosition, Lsn};
 
+use self::archive::ArchiveReader;
 use crate::failover::Rejoin;
 use crate::protocol::{Channel, CloseReason, Message, Purpose};
 use crate::receiver::{Interruption, Receiver, create_hello};
@@ -53,6 +55,10 @@ pub(crate) struct Follower {
     saved_position: Option<LogPosition>,
     /// The damage that an upstream has reported, and the last frame that this node had then.
     stored_damage: Option<(String, Lsn)>,
+    /// The archive that is being read. No connection is opened meanwhile.
+    archive: Option<ArchiveReader>,
+    /// The last frame of this node when the archive last failed, or had nothing more.
+    archive_end_lsn: Option<Lsn>,
     failure: Option<NodeError>,
 }
 
@@ -79,6 +85,8 @@ impl Follower {
             adopted_epoch_id: None,
             saved_position: None,
             stored_damage: None,
+            archive: None,
+            archive_end_lsn: None,
             failure: None,
         }
     }
@@ -223,6 +231,7 @@ impl Follower {
                 Err(interruption) => self.handle_interruption(now, interruption),
             }
         }
+        self.read_archive(now);
         let job = self.advance_seed().unwrap_or_else(|failure| {
             self.handle_interruption(now, Interruption::Seed(failure));
             None
@@ -250,7 +259,9 @@ impl Follower {
             Link::Closing(channel) => return Ok(SupervisorStep::Disconnect(*channel)),
             Link::Disconnected if self.selector.get_target().is_none() => {}
             Link::Disconnected
-                if self.diverged_from.is_some() || !self.are_received_frames_durable() =>
+                if self.diverged_from.is_some()
+                    || self.archive.is_some()
+                    || !self.are_received_frames_durable() =>
             {
                 deadline = now + SETTLE_POLL_INTERVAL
             }
@@ -321,6 +332,9 @@ impl Follower {
             now,
         );
         receiver.stored_damage = self.stored_damage.clone().map(|(reason, _)| reason);
+        receiver.prefers_archive = self.node.options.log_archive.is_some()
+            && self.seed.is_none()
+            && self.archive_end_lsn != Some(appended_lsn);
         self.link = Link::Connected(Box::new(receiver));
     }
 
@@ -433,6 +447,38 @@ impl Follower {
         Ok(None)
     }
 
+    /// Leaves the upstream at `address` until the archive has ended.
+    fn start_archive(&mut self, now: Duration, address: &str) {
+        let reason = "the follower catches up from its repository".to_owned();
+        self.close_link(Some(CloseReason::Transient(reason)));
+        let (archive, after_lsn) = (&self.node.options.log_archive, self.get_appended_lsn());
+        if let Some((archive, id)) = archive
+            .as_ref()
+            .zip(self.node.get_record().get_database_id())
+        {
+            tracing::info!(after_lsn, "catching up from the repository");
+            let frames = archive.start_reading(id, after_lsn, address);
+            self.archive = Some(ArchiveReader::new(frames, now));
+            self.archive_end_lsn = Some(after_lsn);
+        }
+    }
+
+    fn read_archive(&mut self, now: Duration) {
+        let (Some(archive), Some(database)) = (&mut self.archive, self.node.get_database()) else {
+            return;
+        };
+        match archive.append_frames(now, &database) {
+            Ok(false) => return,
+            // The upstream goes on truncating its log, so a long pass can need another.
+            Ok(true) => {}
+            Err(reason) => {
+                tracing::warn!("re-seeding without the repository: {reason}");
+                self.archive_end_lsn = Some(self.get_appended_lsn());
+            }
+        }
+        self.archive = None;
+    }
+
     fn fail_seed(&mut self) {
         if let Some(seed) = &mut self.seed {
             seed.set_failed();
@@ -440,6 +486,9 @@ impl Follower {
     }
 
     fn close_link(&mut self, close_reason: Option<CloseReason>) {
+        if self.archive.take().is_some() {
+            self.archive_end_lsn = None;
+        }
         self.link = match std::mem::replace(&mut self.link, Link::Disconnected) {
             Link::Connected(receiver) => {
                 let mut channel = receiver.channel;

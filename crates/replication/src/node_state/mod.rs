@@ -360,6 +360,14 @@ impl NodeState {
         self.open_database(database_id)
     }
 
+    /// Makes this follower an empty one. It keeps its node id and its term, and cannot vote until a seed.
+    pub(crate) fn discard_database(&self) -> Result<(), StorageError> {
+        self.update_record(|record| record.contents = Contents::Empty)?;
+        self.update_shared(Shared::stop_reads);
+        self.close_database();
+        directory::remove_database_directories(&*self.file_system, &self.options.data_directory)
+    }
+
     pub(crate) fn open_database(&self, database_id: DatabaseId) -> Result<(), StorageError> {
         let file_system = Arc::new(RevocableFileSystem::new(self.file_system.clone()));
         let database = Database::open(

@@ -8,6 +8,7 @@
 mod catch_up;
 mod hello;
 mod report;
+mod space;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +40,8 @@ pub(crate) enum Interruption {
     Seed(SeedFailure),
     /// The log grows faster than it arrives, so a seed gets no files.
     SlowLink(String),
+    /// The follower lacks log that only an archive may still have.
+    Archive,
 }
 
 impl From<StorageError> for Interruption {
@@ -57,7 +60,13 @@ pub(crate) struct Receiver {
     pub upstream: Option<(NodeId, Role)>,
     /// Damage in an upstream's log that this node has not passed, and that a seed would hide.
     pub stored_damage: Option<String>,
+    /// Whether an archive is to be tried before a seed.
+    pub prefers_archive: bool,
+    /// Whether a seed can only mean that the upstream has truncated this node's next frame.
+    is_only_behind: bool,
     is_fetch: bool,
+    /// In [`Stage::AwaitingQuorum`]: why the seed does not fit, and since when.
+    space_error: Option<(StorageError, Duration)>,
     stage: Stage,
     /// The last time at which a message had arrived or the follower was not reading.
     last_received_at: Duration,
@@ -87,6 +96,8 @@ pub(crate) struct Receiver {
 enum Stage {
     AwaitingAccept,
     AwaitingOffer,
+    /// The seed fits only without the old database, which is removed once a quorum has answered.
+    AwaitingQuorum,
     CopyingFiles,
     Streaming,
 }
@@ -109,6 +120,17 @@ impl Receiver {
                     ..
                 })
             ),
+            is_only_behind: matches!(
+                hello,
+                Message::Hello(Hello {
+                    purpose: Purpose::Stream | Purpose::ContinueSeed(_),
+                    history: Some(_),
+                    adopted_epoch_id: None,
+                    ..
+                })
+            ),
+            prefers_archive: false,
+            space_error: None,
             channel,
             address,
             node,
@@ -148,7 +170,7 @@ impl Receiver {
     /// Returns whether the destination of the next message has room for it.
     pub fn can_receive(&self, seed: Option<&Seed>) -> bool {
         match (self.stage, seed) {
-            (Stage::AwaitingAccept | Stage::AwaitingOffer, _) => true,
+            (Stage::AwaitingAccept | Stage::AwaitingOffer | Stage::AwaitingQuorum, _) => true,
             (_, Some(seed)) => seed.can_receive(),
             (_, None) => self
                 .node
@@ -198,8 +220,8 @@ impl Receiver {
             self.stage = Stage::Streaming;
         }
         // A database that a seed will replace may hold another history, and must not be reported.
-        let is_current =
-            self.stage != Stage::AwaitingOffer && seed.as_ref().is_none_or(Seed::is_draining);
+        let is_current = !matches!(self.stage, Stage::AwaitingOffer | Stage::AwaitingQuorum)
+            && seed.as_ref().is_none_or(Seed::is_draining);
         let database = self.node.get_database().filter(|_| is_current);
         if let (Some(database), None) = (&database, seed) {
             self.check_catch_up(now, database);
@@ -247,7 +269,7 @@ impl Receiver {
         attachment: Bytes,
         seed: &mut Option<Seed>,
     ) -> Result<(), Interruption> {
-        use Stage::{AwaitingAccept, AwaitingOffer, CopyingFiles, Streaming};
+        use Stage::{AwaitingAccept, AwaitingOffer, AwaitingQuorum, CopyingFiles, Streaming};
         match (self.stage, message) {
             (_, Message::Close(reason)) => Err(Interruption::Closed(reason)),
             (
@@ -260,8 +282,10 @@ impl Receiver {
                 },
             ) => self.handle_accept((node_id, role), term, requires_seed, seed),
             (AwaitingOffer, Message::SeedOffer(offer)) => {
-                self.handle_offer(offer, &attachment, seed)
+                self.handle_offer(now, offer, &attachment, seed)
             }
+            (AwaitingQuorum, Message::Heartbeat(heartbeat)) => self.await_quorum(now, heartbeat),
+            (AwaitingQuorum, _) => Ok(()),
             (
                 CopyingFiles,
                 Message::FileChunk {
@@ -358,6 +382,7 @@ impl Receiver {
 
     fn handle_offer(
         &mut self,
+        now: Duration,
         offer: SeedOffer,
         manifest: &[u8],
         seed: &mut Option<Seed>,
@@ -376,7 +401,14 @@ impl Receiver {
         }
         self.record_lost_frames()?;
         let previous = seed.take();
-        let seed = seed.insert(Seed::start(self.node.clone(), offer, checkpoint, previous)?);
+        if previous.is_none() && self.should_read_archive() {
+            return Err(Interruption::Archive);
+        }
+        let checkpoint = Arc::new(checkpoint);
+        let seed = match Seed::start(self.node.clone(), offer, checkpoint.clone(), previous) {
+            Ok(started) => seed.insert(started),
+            Err(error) => return self.handle_refused_seed(now, error, checkpoint),
+        };
         let progress = seed.get_progress();
         tracing::info!(
             checkpoint_lsn = offer.checkpoint_position.lsn,

@@ -1,7 +1,8 @@
 //! The follower's side of a seed. It outlives connections, and its files outlive the process.
 //!
 //! Invariants:
-//! - The follower's old database is untouched until the seed is complete, verified and durable.
+//! - The follower's old database is untouched until the seed is complete, verified and durable,
+//!   unless the seed fits only without it: see `receiver/space.rs`.
 //! - A stage ends, and a new offer is adopted, only while no job is running.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -21,7 +22,8 @@ use super::paced_file::PacedFile;
 use super::space::{check_space, remove_unusable_files};
 use super::spool::Spool;
 use crate::directory::{
-    SEED_STORE_DIRECTORY, SPOOL_DIRECTORY, remove_seed_log, remove_subdirectory,
+    SEED_STORE_DIRECTORY, SPOOL_DIRECTORY, remove_database_directories, remove_seed_log,
+    remove_subdirectory,
 };
 use crate::protocol::{SeedOffer, SpoolRange};
 use crate::{NodeState, SeedProgress};
@@ -95,7 +97,7 @@ impl Seed {
     pub fn start(
         node: Arc<NodeState>,
         offer: SeedOffer,
-        checkpoint: Checkpoint,
+        checkpoint: Arc<Checkpoint>,
         previous: Option<Self>,
     ) -> Result<Self, StorageError> {
         let database = node.get_database();
@@ -119,11 +121,15 @@ impl Seed {
     fn create_attempt(
         node: Arc<NodeState>,
         offer: SeedOffer,
-        checkpoint: Checkpoint,
+        checkpoint: Arc<Checkpoint>,
         previous: Option<Self>,
         served_lsn: Option<Lsn>,
     ) -> Result<Self, StorageError> {
         let (file_system, directory) = (&node.file_system, &node.options.data_directory);
+        if node.get_record().get_database_id().is_none() {
+            // A crash can have interrupted their removal.
+            remove_database_directories(&**file_system, directory)?;
+        }
         // Reading many footers again could take longer than the upstream waits.
         let known_files = (previous.iter().flat_map(|previous| &previous.files))
             .filter(|file| file.received_bytes == file.listing.length);
@@ -191,7 +197,7 @@ impl Seed {
             replaces_frames: database.is_some_and(|database| database.get_applied_lsn() > 0),
             node,
             offer,
-            checkpoint: Arc::new(checkpoint),
+            checkpoint,
             files,
             progress,
             spool,

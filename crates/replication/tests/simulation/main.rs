@@ -22,6 +22,7 @@ mod random_histories;
 mod rejoin;
 mod restarted_voters;
 mod scheduler;
+mod seed_alternatives;
 mod seeding;
 mod stalled_disks;
 mod standby_voters;

@@ -2,6 +2,7 @@
 
 mod disks;
 mod old_disks;
+mod small_disks;
 
 use std::time::Duration;
 
@@ -50,7 +51,7 @@ const FAULTS: [(InjectFault, u64); 14] = [
 ];
 
 /// The further faults of a run with failover.
-const FAILOVER_FAULTS: [(InjectFault, u64); 7] = [
+const FAILOVER_FAULTS: [(InjectFault, u64); 8] = [
     (FaultInjector::inject_promotion, 64),
     (FaultInjector::inject_membership_change, 64),
     (FaultInjector::inject_primary_loss, 128),
@@ -58,6 +59,7 @@ const FAILOVER_FAULTS: [(InjectFault, u64); 7] = [
     (FaultInjector::inject_slow_primary_disk, 8),
     (FaultInjector::inject_address_change, 64),
     (FaultInjector::inject_disk_rollback, 16),
+    (FaultInjector::inject_small_disk, 32),
 ];
 
 /// Chooses faults, with a mix that differs for each run and often leaves some kinds out.

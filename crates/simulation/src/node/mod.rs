@@ -16,7 +16,7 @@ use waybill_engine::Database;
 use waybill_faultfs::{Fault, FaultFileSystem, Operation};
 use waybill_replication::protocol::MemberState;
 use waybill_replication::{
-    NodeError, NodeId, NodeState, NodeStatus, State, initialize_node_with_ids,
+    NodeError, NodeId, NodeState, NodeStatus, State, initialize_node_with_ids, read_database_id,
 };
 use waybill_vfs::StorageError;
 
@@ -240,6 +240,11 @@ impl Machine {
             .add("re-seeds completed before a crash", reseed_count);
         world.network.stop_listening(index);
         self.exit_time = None;
+        // A follower removes its database for a seed that does not fit beside it.
+        let read_id = || read_database_id(&self.disk.to_shared(), Path::new(DATA_DIRECTORY));
+        if self.has_seen_full_disk && matches!(read_id(), Err(NodeError::NotInitialized(_))) {
+            self.progress = Progress::default();
+        }
         (self.running, self.crash_point, self.has_seen_full_disk) = (None, None, false);
         if has_own_log
             && self.progress.durable_lsn > 0

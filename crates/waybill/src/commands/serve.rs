@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tokio::runtime::Runtime;
-use waybill_backup::{Repository, StartingFollower};
+use waybill_backup::{Repository, RepositoryArchive, StartingFollower};
 use waybill_client::Connector;
 use waybill_engine::DatabaseOptions;
 pub use waybill_server::ServeOptions as Options;
@@ -30,6 +30,12 @@ pub fn run(options: Options) -> Result<ExitCode> {
     let hooks = ServerHooks {
         release_free_heap,
         prepare_directory: catch_up_from_repository,
+        create_log_archive: |options, connector| {
+            Some(Arc::new(RepositoryArchive {
+                location: options.repository.clone()?,
+                connector: connector.clone(),
+            }))
+        },
         reload_options: crate::settings::reload_options,
         check_creation: check_repository_is_empty,
     };

@@ -5,8 +5,10 @@ use std::process::Stdio;
 use std::thread;
 use std::time::Duration;
 
+use rustix::process::Signal;
+
 use crate::harness::{
-    BackgroundProcess, Disk, Load, Node, Repository, assert_contains, build_command,
+    BackgroundProcess, Disk, Load, Node, Proxy, Repository, assert_contains, build_command,
 };
 
 fn create_primary() -> Node {
@@ -64,6 +66,36 @@ fn follower_beyond_the_retention_copies_only_the_missed_log() {
         follower.wait_for_log_line("catching up from the repository");
         assert_eq!(count_seeds(&primary), seed_count);
     }
+}
+
+#[test]
+fn running_follower_that_was_cut_off_takes_the_missed_log_from_the_repository() {
+    let (primary, repository) = (create_primary(), Repository::create());
+    let backup = repository.start_archiving(&primary);
+    repository.wait_for_lsn(primary.connect().put_rows("early/", 1));
+    let proxy = Proxy::start(&primary.address);
+    let arguments = format!("--no-vote {}", repository.format_option());
+    let follower = Node::create_follower_on(Disk::create_plain(), &proxy.address, &arguments);
+
+    follower.send_signal(Signal::STOP);
+    proxy.set_partitioned(true);
+    proxy.silence_connections();
+    put_thousands(&primary, "missed", 2000);
+    archive_and_truncate(&primary, &repository);
+    proxy.set_partitioned(false);
+    follower.send_signal(Signal::CONT);
+    follower.assert_same_data(&primary);
+    follower.wait_for_log_line("catching up from the repository");
+    assert_eq!(follower.connect().get_info("reseed_count"), "0");
+
+    backup.stop();
+    follower.send_signal(Signal::STOP);
+    proxy.silence_connections();
+    let lsn = primary.connect().put_rows("unarchived/", 1);
+    primary.connect().truncate_log_past(lsn);
+    follower.send_signal(Signal::CONT);
+    follower.assert_same_data(&primary);
+    follower.wait_for_log_line("re-seeding without the repository");
 }
 
 #[test]
