@@ -120,6 +120,9 @@ def run_trials(
     wait_until(lambda: bool(windows) and has_recovered(), "a running load")
     for trial in range(options.trial_count):
         for fault in options.faults:
+            if read_info(addresses[0])["role"] != "primary":
+                print("the primary has lost its role, which ends the trials")
+                return failure_count + 1
             voters = list_voters(addresses[0])
             roles = {follower: get_node_id(follower.address) in voters for follower in followers}
             targets = [node for node in followers if roles[node] == (trial % 2 == 0)] or followers
