@@ -25,4 +25,8 @@ The lookup is made for one commit in 31, and for each that enters `SLOWLOG`. The
 - **`INFO` sums buckets of latency, and sorts no samples,** because every client asks for it once a second.
 - **Background work counts from 0.5 ms per step,** which separates it from a step that finds nothing to do, without a change to any of those steps.
 
+## The cost
+
+At 150,000 commits/s, the trace's functions have 0.35% of the samples in a profile of the primary, and all reads of the clock together 0.3%. That is at most 0.2 µs of 29 per commit.
+
 The time that a request waits in its socket is not seen. A stalled I/O thread shows as `reply` in the commits that were in flight.

@@ -29,6 +29,10 @@ The node file changes first, so a crash leaves an empty node, whose next seed re
 The simulation's full disks never met a truncated log: no removal in 200 seeds. Its new fault stops a follower until the primary has truncated, and then shrinks its disk.
 The first failure was in the simulation itself, whose check after a crash expected a log. `seed_alternatives` in the replication tests fails without the wait for the mark, and without the removal after a crash.
 
+## The spool
+
+It held frames unpacked, so it was twice the size of the log that had arrived, and the new database packed them again. It now stores them as they arrive.
+
 ## What stays
 
 A follower whose link or disk is slower than the log [cannot catch up](slow-seeds-and-read-errors.md), by any order of sending. What did end such seeds needlessly was [a sender that was slower than its link](bug-stalled-followers.md).

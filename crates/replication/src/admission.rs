@@ -86,7 +86,7 @@ fn needs_seed_for_disk_space(database: &Database, hello: &Hello) -> bool {
     let log_bytes = database
         .get_log()
         .get_frame_bytes_after(pin.replay_after.lsn);
-    // The seed holds its log twice: unpacked in the spool, and in the new database.
+    // The seed holds its log twice: in the spool, and in the new database.
     pin.position.lsn > history.position.lsn && file_bytes + 2 * log_bytes < remaining_bytes
 }
 

@@ -1,7 +1,7 @@
 //! A queue on disk for the frames that arrive while a follower has no database to append them to.
 //!
 //! The spool is derived data: it is never synced, and a restart removes it. Each file is a series
-//! of `length: u32 | frames`, and is removed once it has been read.
+//! of `length: u32 | frames`, packed as they arrived, and is removed once it has been read.
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
@@ -73,11 +73,11 @@ impl Spool {
                 .push_back((full_file.path, full_file.length));
             self.file_count += 1;
         }
-        self.last_file
-            .append(&(batch.get_length() as u32).to_le_bytes())?;
-        self.last_file.append(batch.as_bytes())?;
+        let bytes = batch.list_packed_bytes().concat();
+        self.last_file.append(&(bytes.len() as u32).to_le_bytes())?;
+        self.last_file.append(&bytes)?;
         self.range.end = batch.get_last();
-        self.unread_bytes += LENGTH_BYTES + batch.get_length() as u64;
+        self.unread_bytes += LENGTH_BYTES + bytes.len() as u64;
         Ok(self.last_file.take_write_back())
     }
 
@@ -129,5 +129,30 @@ impl Spool {
         self.range.start = batch.get_last();
         self.unread_bytes -= LENGTH_BYTES + length;
         Ok(Some(batch))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use waybill_faultfs::FaultFileSystem;
+    use waybill_wal::{BatchBuilder, DatabaseId, FrameKind, Packer};
+
+    use super::*;
+
+    #[test]
+    fn packed_frames_stay_packed() {
+        let origin = LogPosition::origin(DatabaseId(1));
+        let mut builder = BatchBuilder::new(origin);
+        builder.append(FrameKind::Commit, &[&b"parcel loaded ".repeat(100)]);
+        let mut batch = builder.take_batch();
+        Packer::default().pack_batch(&mut batch, 0, usize::MAX);
+        let file_system = FaultFileSystem::with_seed(0).to_shared();
+        let mut spool = Spool::create(file_system, "/spool".into(), origin).unwrap();
+
+        spool.push_batch(&batch).unwrap();
+        assert!(spool.get_unread_bytes() < 100);
+        let popped = spool.pop_batch().unwrap().unwrap();
+        assert_eq!(popped.list_packed_bytes(), batch.list_packed_bytes());
+        assert_eq!((popped, spool.get_unread_bytes()), (batch, 0));
     }
 }
