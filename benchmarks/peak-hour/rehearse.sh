@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs the peak hour in small on this machine, and loses the primary halfway. Needs root.
 #
-# usage: rehearse.sh [NODE_COUNT]
+# usage: rehearse.sh [SERVER_COUNT]
 #   The variables of start-node.sh and run-load.sh apply, and BASE_PORT and TMPDIR.
 set -euo pipefail
 

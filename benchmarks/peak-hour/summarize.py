@@ -29,6 +29,7 @@ def describe_period(windows: list[Record]) -> str:
     backlogs = (
         window["commits"]["backlog_count"] + window["reads"]["backlog_count"] for window in windows
     )
+    failing = max(windows, key=lambda window: (window["wrong_answer_count"], window["error_count"]))
     return (
         f"{windows[-1]['end_s']:6}  {describe_traffic(windows, 'commits')}"
         f" {max(window['commits']['latency_ms']['max'] for window in windows):7.0f}"
@@ -39,6 +40,7 @@ def describe_period(windows: list[Record]) -> str:
         f" {min(node['serving_count'] for node in nodes):8}"
         f" {sum(window['error_count'] for window in windows):7}"
         f" {sum(window['wrong_answer_count'] for window in windows):6}"
+        f"  {(failing.get('first_failure') or '')[:100]}"
     )
 
 

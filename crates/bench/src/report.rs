@@ -69,6 +69,8 @@ pub(crate) struct PeriodReport {
     lag_ms: Percentiles,
     error_count: u64,
     wrong_answer_count: u64,
+    /// The first wrong answer, or else the first error.
+    first_failure: Option<String>,
 }
 
 impl PeriodReport {
@@ -83,6 +85,7 @@ impl PeriodReport {
             lag_ms: statistics.lag.latency.get_percentiles(),
             error_count: statistics.get_errors().count,
             wrong_answer_count: statistics.get_wrong_answers().count,
+            first_failure: (statistics.get_wrong_answers().first).or(statistics.get_errors().first),
         }
     }
 
