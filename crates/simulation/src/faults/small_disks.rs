@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
+use waybill_replication::State;
 
 use super::{FaultInjector, choose_crash_kind};
 use crate::{Cluster, NodeIndex, Result};
@@ -37,11 +38,19 @@ impl FaultInjector {
             }
             cluster.run_for(POLL_INTERVAL)?;
         };
+        // The start frees the files that the crash has left.
+        cluster.machines[index].suspended_until = cluster.world.get_time();
+        while cluster
+            .get_state(index)
+            .is_none_or(|state| state == State::Recovering)
+            && cluster.world.get_time() < deadline
+        {
+            cluster.run_steps(1)?;
+        }
         let (world, machine) = (&mut cluster.world, &mut cluster.machines[index]);
-        let free_bytes = world.random.random_range(seed_bytes / 2..=seed_bytes);
+        let free_bytes = world.random.random_range(seed_bytes / 4..=seed_bytes);
         (machine.disk).set_capacity(Some(machine.disk.get_used_bytes() + free_bytes));
         machine.disk_full_until = Some(world.choose_deadline(2000) + MAX_OUTAGE);
-        machine.suspended_until = world.get_time();
         world.record_event(
             "small disks",
             format_args!("node {index}, {free_bytes} bytes free"),
