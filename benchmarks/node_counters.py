@@ -88,4 +88,5 @@ def read_machine_counters(directory: str) -> Counters:
         disk = [int(field) for field in path.read_text().split()]
         counters |= {"reads": disk[0], "read": disk[2] * SECTOR_BYTES}
         counters |= {"writes": disk[4], "written": disk[6] * SECTOR_BYTES}
+        counters["request_seconds"] = disk[10] / 1000
     return Counter(counters)

@@ -28,6 +28,10 @@ Three mechanisms, each harmless alone:
    At 100,000 commits/s that cycle had 2.6 ms, which is one wait for a CPU. So the follower got less than the log grew, and nothing was stalled by any timer's measure.
 3. The other streams kept the two threads busy. The writer packs only the first 128 KiB of a group, and overload makes groups large, so each sender packed the rest again. The limit of 128 KiB also cut through packed frames, which were then packed anew.
 
+This reproduces the symptom, but the links of that run were not measured, so another cause is not excluded. A later run on five machines, with the fix, had one:
+a follower took 12,000 frames/s for 30 s, while its disk reads fell from 12,000/s to 400/s and its I/O threads stayed busy. That points to its disk. It then caught up at up to 270,000 frames/s, beside the load and with 40% steal time.
+So that nobody has to infer this again, a lagging follower now logs whether it waits for the link, its log or replay.
+
 ## The fix
 
 - **A stream that needs the disk keeps its thread** for as long as the socket takes its output, up to 100 ms. It no longer takes a worker from the voters either (`node/backlog.rs`).

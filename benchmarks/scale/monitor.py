@@ -29,6 +29,7 @@ def read_counters(info: dict[str, str], directory: str) -> Counters:
         disk_reads=machine["reads"],
         read_mb=machine["read"] / 1e6,
         written_mb=machine["written"] / 1e6,
+        disk_queue=machine["request_seconds"],
         cores=(machine["ticks"] - machine["idle_ticks"]) / hertz,
         stolen_cores=machine["steal_ticks"] / hertz,
         **{name: micros / 1e6 for name, micros in threads.items() if name.startswith("cpu:")},

@@ -7,6 +7,7 @@
 
 mod catch_up;
 mod hello;
+mod lag_cause;
 mod report;
 mod space;
 
@@ -73,6 +74,7 @@ pub(crate) struct Receiver {
     received_bytes: u64,
     /// Whether the follower has stopped reading since its last report.
     has_paused: bool,
+    wait_times: lag_cause::WaitTimes,
     /// Since when a full disk has kept the follower from appending.
     disk_full_since: Option<Duration>,
     next_report_at: Duration,
@@ -146,6 +148,7 @@ impl Receiver {
             last_received_at: now,
             received_bytes: 0,
             has_paused: false,
+            wait_times: Default::default(),
             disk_full_since: None,
             next_report_at: now,
             catch_up_target: None,
@@ -225,6 +228,7 @@ impl Receiver {
         let database = self.node.get_database().filter(|_| is_current);
         if let (Some(database), None) = (&database, seed) {
             self.check_catch_up(now, database);
+            self.explain_lag(now, database);
             self.check_disk_level(now, database.get_disk_level())?;
         }
         self.send_report_if_due(now, database.as_deref());

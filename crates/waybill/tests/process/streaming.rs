@@ -2,7 +2,7 @@
 
 use rustix::process::Signal;
 
-use crate::harness::{Node, Proxy, assert_contains, wait_until};
+use crate::harness::{Disk, Node, Proxy, assert_contains, wait_until};
 
 #[test]
 fn follower_resumes_and_reseeds_only_when_log_is_gone() {
@@ -167,5 +167,26 @@ fn maxlag_refuses_reads_while_link_is_silent() {
             "{reply}"
         );
         reply.starts_with('[')
+    });
+}
+
+#[test]
+fn lagging_follower_logs_that_it_waits_for_its_log() {
+    let Some(disk) = Disk::mount_faulty() else {
+        return;
+    };
+    let primary = Node::create_primary("");
+    let follower =
+        Node::create_follower_on(disk, &primary.address, "--no-vote --memory-limit 512MiB");
+    let _hold = follower.disk.get_file_system().hold_syncs(".wal");
+    let value = "x".repeat(1 << 19);
+    for index in 0..80 {
+        (primary.connect()).execute_for_number(&format!("COMMIT - PUT t {index} 1 s {value}"));
+    }
+    wait_until("the follower names its log", || {
+        let log = follower.read_stderr();
+        let mut shares = (log.split("for writes of its log for ").skip(1))
+            .map(|rest| rest.split('%').next().unwrap().parse::<u32>().unwrap());
+        shares.any(|percent| percent > 50)
     });
 }
