@@ -29,8 +29,8 @@ Three mechanisms, each harmless alone:
 3. The other streams kept the two threads busy. The writer packs only the first 128 KiB of a group, and overload makes groups large, so each sender packed the rest again. The limit of 128 KiB also cut through packed frames, which were then packed anew.
 
 This reproduces the symptom, but the links of that run were not measured, so another cause is not excluded. A later run on five machines, with the fix, had one:
-a follower took 12,000 frames/s for 30 s, while its disk reads fell from 12,000/s to 400/s and its I/O threads stayed busy. That points to its disk. It then caught up at up to 270,000 frames/s, beside the load and with 40% steal time.
-So that nobody has to infer this again, a lagging follower now logs whether it waits for the link, its log or replay.
+a follower took 12,000 frames/s for 30 s, while its disk reads fell from 12,000/s to 400/s and its I/O threads stayed busy. That points to its disk, but a collapsed TCP window fits too: its socket was examined only afterwards. It then caught up at up to 270,000 frames/s, beside the load and with 40% steal time.
+So that nobody has to infer this again, a lagging follower now logs whether it waits for the link, its log or replay, and its upstream logs the state of TCP.
 
 ## The fix
 

@@ -27,7 +27,7 @@ A follower on a disk that was over half full could never re-seed: it checked the
 The node file changes first, so a crash leaves an empty node, whose next seed removes the remaining files.
 
 The simulation's full disks never met a truncated log: no removal in 200 seeds. Its new fault stops a follower until the primary has truncated, and then shrinks its disk.
-The first failure was in the simulation itself, whose check after a crash expected a log. `seed_alternatives` in the replication tests fails without the wait for the mark, and without the removal after a crash.
+With its weight raised thirtyfold, 2,400 seeds of three modes passed, with 77 removals. The first failure was in the simulation itself, whose check after a crash expected a log. `seed_alternatives` in the replication tests fails without the wait for the mark, and without the removal after a crash.
 
 ## The spool
 

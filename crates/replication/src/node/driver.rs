@@ -17,6 +17,7 @@ use waybill_store::IoMode;
 
 use super::backlog::send_backlog;
 use super::exit_watch::{MAX_EXIT_WATCH_COUNT, serve_exit_watch, watch_primary};
+use super::link_warning::LinkWarning;
 use super::spare_connections::SpareConnections;
 use crate::transport::{call_peer, close_connection, transfer_bytes};
 use crate::{NodeError, NodeState, PeerStream, Sender, SenderStep, Supervisor, SupervisorStep};
@@ -221,9 +222,9 @@ impl Driver {
     }
 
     pub async fn run_sender(self, mut stream: Box<dyn PeerStream>) {
-        if let Err(error) = move_to_current_runtime(&mut *stream) {
-            tracing::warn!(%error, "a peer's socket stays on its I/O thread");
-        }
+        let socket = move_to_current_runtime(&mut *stream)
+            .inspect_err(|error| tracing::warn!(%error, "a peer's socket stays on its I/O thread"));
+        let mut link_warning = LinkWarning::new(socket.ok(), self.get_time());
         let mut sender = Sender::new(self.state.clone(), self.get_time());
         // The durable and the synced LSN.
         let mut log_ends: Option<[watch::Receiver<_>; 2]> = None;
@@ -231,7 +232,9 @@ impl Driver {
         loop {
             (log_ends.iter_mut().flatten()).for_each(watch::Receiver::mark_unchanged);
             rounds.mark_unchanged();
-            let mut step = sender.poll(self.get_time(), IoMode::CacheOnly);
+            let now = self.get_time();
+            link_warning.check_backlog(now, &sender);
+            let mut step = sender.poll(now, IoMode::CacheOnly);
             if step == SenderStep::AccessDisk {
                 let clock = self.clock.clone();
                 let task = spawn_blocking(move || {

@@ -7,6 +7,7 @@
 mod backlog;
 mod driver;
 mod exit_watch;
+mod link_warning;
 mod spare_connections;
 
 use std::io;

@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use waybill_engine::Database;
+use waybill_wal::Lsn;
 
 use super::Receiver;
 
 const WINDOW: Duration = Duration::from_secs(10);
 const MIN_REPORTED_LAG: Duration = Duration::from_secs(5);
+/// A follower that keeps up applies a frame well within this time of its arrival.
+const MAX_REGULAR_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Bottleneck {
@@ -23,6 +26,8 @@ pub(super) struct WaitTimes {
     start: Option<Duration>,
     durations: [Duration; 3],
     current: Bottleneck,
+    /// A frame that is watched until it is applied, and a time by which it had arrived.
+    probe: (Lsn, Duration),
 }
 
 impl WaitTimes {
@@ -42,18 +47,15 @@ impl WaitTimes {
 
 impl Receiver {
     pub(super) fn explain_lag(&mut self, now: Duration, database: &Database) {
-        let has_more_unwritten_frames = || {
-            let durable_lsn = database.get_log().get_durable_position().lsn;
-            database
-                .get_appended_position()
-                .lsn
-                .saturating_sub(durable_lsn)
-                > durable_lsn.saturating_sub(database.get_applied_lsn())
-        };
-        let bottleneck = match database.has_append_capacity() {
-            true => Bottleneck::Link,
-            false if has_more_unwritten_frames() => Bottleneck::Log,
-            false => Bottleneck::Replay,
+        let (lsn, received_at) = &mut self.wait_times.probe;
+        if database.get_applied_lsn() >= *lsn {
+            (*lsn, *received_at) = (database.get_appended_position().lsn, now);
+        }
+        let is_late = now >= *received_at + MAX_REGULAR_DELAY || !database.has_append_capacity();
+        let bottleneck = match is_late {
+            false => Bottleneck::Link,
+            true if database.get_log().get_durable_position().lsn < *lsn => Bottleneck::Log,
+            true => Bottleneck::Replay,
         };
         if let Some([link, log, replay]) = self.wait_times.begin_wait(now, bottleneck)
             && self.node.get_shared().is_serving()

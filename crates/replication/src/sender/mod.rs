@@ -116,6 +116,16 @@ impl Sender {
         matches!(&self.stage, Stage::Streaming(stream) if stream.ships_early)
     }
 
+    /// Returns the address of an accepted follower, and the length of the log that it was not sent.
+    pub(crate) fn get_backlog(&self) -> Option<(&str, u64)> {
+        let Stage::Streaming(stream) = &self.stage else {
+            return None;
+        };
+        let unsent_bytes =
+            (stream.source.database.get_log()).get_bytes_after(stream.status.sent_lsn);
+        (!stream.source.is_copy).then_some((&stream.status.peer.address, unsent_bytes))
+    }
+
     /// Returns whether the peer has asked for the connection to stay open after the answer.
     pub(crate) fn is_exit_watch(&self) -> bool {
         self.is_exit_watch

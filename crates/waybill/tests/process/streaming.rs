@@ -1,6 +1,9 @@
 //! Resume, re-seed and lag between processes.
 
+use std::time::Duration;
+
 use rustix::process::Signal;
+use waybill_faultfs::generate_filler;
 
 use crate::harness::{Disk, Node, Proxy, assert_contains, wait_until};
 
@@ -178,15 +181,19 @@ fn lagging_follower_logs_that_it_waits_for_its_log() {
     let primary = Node::create_primary("");
     let follower =
         Node::create_follower_on(disk, &primary.address, "--no-vote --memory-limit 512MiB");
-    let _hold = follower.disk.get_file_system().hold_syncs(".wal");
-    let value = "x".repeat(1 << 19);
-    for index in 0..80 {
-        (primary.connect()).execute_for_number(&format!("COMMIT - PUT t {index} 1 s {value}"));
-    }
-    wait_until("the follower names its log", || {
+    (follower.disk.get_file_system()).delay_syncs(".wal", Duration::from_secs(1));
+    let (mut client, mut observer) = (primary.connect(), follower.connect());
+    let commit = format!("COMMIT - PUT t a 1 s {}", generate_filler("a", 30_000));
+    let mut lsn = 0;
+    wait_until("both nodes name the cause", || {
+        // More than the follower's memory and both sockets take.
+        while lsn < observer.get_info_number("applied_lsn") + 4000 {
+            lsn = client.execute_for_number(&commit);
+        }
         let log = follower.read_stderr();
         let mut shares = (log.split("for writes of its log for ").skip(1))
             .map(|rest| rest.split('%').next().unwrap().parse::<u32>().unwrap());
         shares.any(|percent| percent > 50)
+            && (primary.read_stderr()).contains("receive_window_limited_ms=")
     });
 }
