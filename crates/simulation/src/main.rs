@@ -31,6 +31,8 @@ enum Mode {
     Transitions,
     /// As `transitions`, with disks that are rolled back in place or cloned, and long quorum outages.
     OldDisks,
+    /// As `failover`, with re-seeds that have no room for two copies.
+    SmallDisks,
     /// A kill, a power loss and an I/O error at every I/O step of a small scenario.
     DiskFaults,
     /// Every bit flip of a small data directory.
@@ -95,6 +97,7 @@ fn run_simulations(options: &Options) -> Result<Counters, Failure> {
         | Mode::Columns
         | Mode::Failover
         | Mode::Transitions
+        | Mode::SmallDisks
         | Mode::OldDisks => run_cases(seeds, thread_count, |seed| {
             let mut settings = match options.mode {
                 Mode::Operands => Settings::from_seed_with_operands(seed),
@@ -103,6 +106,7 @@ fn run_simulations(options: &Options) -> Result<Counters, Failure> {
                 Mode::Failover => Settings::from_seed_with_failover(seed),
                 Mode::Transitions => Settings::from_seed_with_transitions(seed),
                 Mode::OldDisks => Settings::from_seed_with_old_disks(seed),
+                Mode::SmallDisks => Settings::from_seed_with_small_disks(seed),
                 _ => Settings::from_seed(seed),
             };
             settings.prints_trace = options.trace;

@@ -63,6 +63,8 @@ pub struct Settings {
     pub targets_transitions: bool,
     /// Whether scenarios with an old, cloned or emptied disk alternate with the random faults.
     pub has_old_disks: bool,
+    /// Whether followers must re-seed on disks that have no room for two copies.
+    pub has_small_disks: bool,
     /// Whether each node gets `READ LATEST` requests, which add heartbeats.
     pub has_latest_reads: bool,
     /// Whether the requests are mostly updates, merging imports and expiries of one table.
@@ -132,6 +134,7 @@ impl Settings {
             fault_count: 40,
             targets_transitions: false,
             has_old_disks: false,
+            has_small_disks: false,
             has_latest_reads: seed.is_multiple_of(3),
             targets_operands: false,
             has_indexes: false,
@@ -144,6 +147,16 @@ impl Settings {
             settings.database.checkpoint_interval_bytes = 2 << 20;
             (settings.key_count, settings.max_value_bytes) = (512, 128 << 10);
         }
+        settings
+    }
+
+    /// Derives the settings of a run with failover, in which the log is soon truncated and a
+    /// re-seed often needs the room of the old database.
+    pub fn from_seed_with_small_disks(seed: u64) -> Self {
+        let mut settings = Self::from_seed_with_failover(seed);
+        settings.has_small_disks = true;
+        settings.database.log_retention_bytes = 1 << 10;
+        settings.database.disk_reserve_bytes = 1 << 10;
         settings
     }
 

@@ -187,6 +187,16 @@ fn old_and_cloned_disks_violate_no_check() {
 }
 
 #[test]
+fn re_seeds_on_small_disks_violate_no_check() {
+    let expected_events = ["databases removed for a seed"];
+    check_seeds(
+        0..20,
+        Settings::from_seed_with_small_disks,
+        &expected_events,
+    );
+}
+
+#[test]
 fn each_sync_follower_count_violates_no_check() {
     let create_settings = |seed: u64| {
         let count = [None, Some(0), Some(2)][seed as usize / 3 % 3];

@@ -51,7 +51,7 @@ const FAULTS: [(InjectFault, u64); 14] = [
 ];
 
 /// The further faults of a run with failover.
-const FAILOVER_FAULTS: [(InjectFault, u64); 8] = [
+const FAILOVER_FAULTS: [(InjectFault, u64); 7] = [
     (FaultInjector::inject_promotion, 64),
     (FaultInjector::inject_membership_change, 64),
     (FaultInjector::inject_primary_loss, 128),
@@ -59,7 +59,6 @@ const FAILOVER_FAULTS: [(InjectFault, u64); 8] = [
     (FaultInjector::inject_slow_primary_disk, 8),
     (FaultInjector::inject_address_change, 64),
     (FaultInjector::inject_disk_rollback, 16),
-    (FaultInjector::inject_small_disk, 32),
 ];
 
 /// Chooses faults, with a mix that differs for each run and often leaves some kinds out.
@@ -82,6 +81,9 @@ impl FaultInjector {
             *weight = world.choose_size(0..*weight);
         }
         faults[0].1 += 8;
+        if world.settings.has_small_disks {
+            faults.push((FaultInjector::inject_small_disk, 128));
+        }
         Self {
             faults,
             backups: cluster.machines.iter().map(|_| None).collect(),
