@@ -1,5 +1,6 @@
 //! Reads the archived log for a running follower that has fallen behind its upstream's retention.
 
+use std::path::PathBuf;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread;
 
@@ -18,6 +19,8 @@ use crate::pins::RestorePin;
 pub struct RepositoryArchive {
     /// The location of the repository.
     pub location: String,
+    /// The file with its key, if it is encrypted.
+    pub key_file: Option<PathBuf>,
     /// Connects to the follower's upstream.
     pub connector: Connector,
 }
@@ -62,7 +65,7 @@ impl RepositoryArchive {
         upstream_address: &str,
         sender: &SyncSender<Result<FrameBatch, String>>,
     ) -> Result<()> {
-        let repository = Repository::open(&self.location).await?;
+        let repository = Repository::open(&self.location, self.key_file.as_deref()).await?;
         ensure!(
             repository.read_database_id().await? == Some(database_id),
             "the repository does not hold database {database_id}"

@@ -33,6 +33,7 @@ pub fn run(options: Options) -> Result<ExitCode> {
         create_log_archive: |options, connector| {
             Some(Arc::new(RepositoryArchive {
                 location: options.repository.clone()?,
+                key_file: options.encryption_key_file.clone(),
                 connector: connector.clone(),
             }))
         },
