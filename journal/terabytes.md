@@ -50,6 +50,6 @@ Each checkpoint and merge step wrote it whole: 9.6 MB and 39 ms at that count, w
 | **A delta of an earlier whole manifest, replaced atomically as before** | Chosen. 29 kB and 5.4 ms |
 
 One base file suffices, because it is replaced only after a whole manifest is durable. That writes the list twice, in 80 ms, once per 4,000 new files.
-A store below 2,048 files, a seed and a backup have the same manifest as before. What remains of the 5.4 ms is a pass over the files' pointers.
+A store below 250 GB, also one with thousands of small tables, a seed and a backup have the same manifest as before. What remains of the 5.4 ms is a pass over the files' pointers.
 
 [Scaling](../docs/scaling.md#terabytes-of-sparse-files) has the figures.

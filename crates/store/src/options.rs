@@ -48,7 +48,8 @@ pub struct StoreOptions {
     pub descriptor_limit: u64,
     /// The total length of the obsolete files that are kept for reuse while the store is busy.
     pub spare_bytes: u64,
-    /// From this many files on, most manifests are stored as their difference from an earlier one.
+    /// From this many files beyond the first of each run on, most manifests are stored as their
+    /// difference from an earlier one.
     pub min_base_file_count: usize,
     /// The free disk space that compaction leaves to the work that frees space. With 0, it ignores
     /// the free space.

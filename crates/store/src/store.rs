@@ -491,7 +491,7 @@ impl<S> Store<S> {
         if is_whole {
             lock.needs_base = false;
             // The checkpoint is durable, and a failure only makes the next manifest a whole one too.
-            lock.base = (checkpoint.manifest.iter_files().count() >= min_file_count)
+            lock.base = (checkpoint.manifest.count_further_files() >= min_file_count)
                 .then(|| ManifestBase::write(&**file_system, path, &checkpoint.manifest, &bytes))
                 .and_then(Result::ok);
         }

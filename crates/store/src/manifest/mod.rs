@@ -101,6 +101,13 @@ impl Manifest {
         result.map_err(|error| StorageError::corrupt(path, 0, format!("invalid manifest: {error}")))
     }
 
+    /// Returns the number of files beyond the first of each run. A delta lists every run, so only
+    /// these make it shorter.
+    pub fn count_further_files(&self) -> usize {
+        let runs = self.tables.values().flat_map(|table| &table.runs);
+        runs.map(|run| run.files.len().saturating_sub(1)).sum()
+    }
+
     pub fn iter_files(&self) -> impl Iterator<Item = &Arc<FileRecord>> {
         let runs = self.tables.values().flat_map(|table| &table.runs);
         runs.flat_map(|run| run.files.iter().chain(&run.range_tombstone_file))

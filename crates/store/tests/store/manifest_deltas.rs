@@ -101,3 +101,15 @@ fn check_of_the_files_heals_a_deleted_base_also_after_a_restart() {
         }
     }
 }
+
+#[test]
+fn store_with_many_runs_of_one_file_writes_no_base() {
+    let options = StoreOptions {
+        min_base_file_count: 16,
+        ..create_options()
+    };
+    let mut fixture = Fixture::with_table(options, TABLE_OPTIONS);
+    (0..40).for_each(|_| add_file(&mut fixture));
+    assert_eq!(fixture.get_table_statistics().file_count, 40);
+    assert!(!(fixture.file_system.exists(&get_path("manifest.base"))).unwrap());
+}
