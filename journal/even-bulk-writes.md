@@ -71,7 +71,8 @@ No short run shows it, because the scrub's first pass meets an empty log and its
 
 `fallocate` cannot replace it here. `FALLOC_FL_ZERO_RANGE` leaves unwritten extents too, and `FALLOC_FL_WRITE_ZEROES` needs a device with `write_zeroes_max_bytes` above 0.
 A sync in unwritten extents also writes the inode. On this file system, which has no journal, that did not change the median measurably at either rate, but it added 300 bytes per commit at 40,000/s.
-With a journal it is a journal commit, which we did not measure. So a node still zero-fills up to 32 MB/s of inserts (about 50,000 commits/s), where groups are small and the disk has room.
+On ext4 with a journal, on a loop device, a sync of 36 kB took two cache flushes in place of one, and 12 kB more. A busy node pays that in its first two minutes, and later for the segments by which its retained log grows.
+So a node still zero-fills up to 32 MB/s of inserts (about 50,000 commits/s), where groups are small and the disk has room.
 
 | Not built | Why |
 |---|---|
