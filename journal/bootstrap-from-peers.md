@@ -28,4 +28,11 @@ The fourth and fifth were found on paper, after a first design with one round an
 
 A crash during `init` itself, or the loss of the creator's volume before any seed has finished, leaves used directories without a database. The nodes then wait and say so. An unfinished restore looks the same, and must not be replaced by an empty database.
 
-`process::bootstrap` tests the guards, except the third and fourth, which `bootstrap/decision.rs` and its caller hold.
+`process::bootstrap` tests each guard.
+
+## What the namespaces showed
+
+`scripts/test-kubernetes.py` passed at its first complete run, but commits resumed only 9.9 s after a restart of all pods. The new primary had the name of the old one, and both clients left a silent
+connection only for a primary at another address, so they waited for their request timeout. They now also compare the process, which gave 2.1 s.
+
+Voters spread over zones by themselves. So a remote region that joins with a `--zone` and without `--no-vote` took two of three votes in a trial, and the runbook names the flag at each step.

@@ -22,7 +22,13 @@ use crate::{commands, settings};
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
 const LOG_TAIL_BYTES: u64 = 4096;
 /// Settings that describe a single node, so the nodes of a cluster must not inherit them.
-const NODE_VARIABLES: [&str; 3] = ["WAYBILL_ADVERTISE", "WAYBILL_FOLLOW", "WAYBILL_HTTP_LISTEN"];
+const NODE_VARIABLES: [&str; 5] = [
+    "WAYBILL_ADVERTISE",
+    "WAYBILL_BOOTSTRAP",
+    "WAYBILL_FOLLOW",
+    "WAYBILL_HTTP_LISTEN",
+    "WAYBILL_PEERS",
+];
 
 /// A node exited before it listened.
 #[derive(Debug, thiserror::Error)]

@@ -1,12 +1,13 @@
 //! `serve --peers --bootstrap`.
 
+use std::io::{Read, Write};
 use std::net::TcpListener;
 
 use rustix::process::Signal;
 
 use crate::failover::wait_for_primary;
 use crate::harness::{
-    Disk, Node, Repository, assert_contains, build_command, check_repeatedly,
+    Disk, Node, Proxy, Repository, assert_contains, build_command, check_repeatedly,
     generate_listen_address, run_command, wait_until,
 };
 
@@ -171,6 +172,37 @@ fn peers_that_disagree_or_have_a_backup_create_no_database() {
         assert_waits(&first, reason);
         first.send_signal(Signal::TERM);
         assert_eq!(first.wait_for_exit(), Some(0));
+    }
+}
+
+#[test]
+fn two_addresses_of_one_process_are_not_two_peers() {
+    let [mut node] = prepare_peers("--bootstrap");
+    let proxy = Proxy::start(&node.address);
+    node.arguments += &format!(" --peers {}", proxy.address);
+    node.spawn_without_waiting();
+    assert_waits(&node, "leads to the same process");
+}
+
+#[test]
+fn peer_must_be_unused_in_two_answers_of_one_process() {
+    let [mut node, peer] = prepare_peers("--bootstrap");
+    let listener = TcpListener::bind(&peer.address).unwrap();
+    let peers = format!("{},{}", node.address, peer.address);
+    let answer_info = |run_id: u64| {
+        let (mut stream, _) = listener.accept().unwrap();
+        assert!(stream.read(&mut [0; 100]).unwrap() > 0);
+        let info = format!("cluster_name:\r\nrun_id:{run_id}\r\npeers:{peers}\r\nis_unused:1\r\n");
+        stream
+            .write_all(format!("${}\r\n{info}\r\n", info.len()).as_bytes())
+            .ok();
+    };
+    node.spawn_without_waiting();
+    answer_info(1);
+    assert_waits(&node, "does not answer");
+    for run_id in 2..10 {
+        answer_info(run_id);
+        assert!(node.disk.read_files().is_empty());
     }
 }
 
