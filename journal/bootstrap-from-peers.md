@@ -36,3 +36,9 @@ A crash during `init` itself, or the loss of the creator's volume before any see
 connection only for a primary at another address, so they waited for their request timeout. They now also compare the process, which gave 2.1 s.
 
 Voters spread over zones by themselves. So a remote region that joins with a `--zone` and without `--no-vote` took two of three votes in a trial, and the runbook names the flag at each step.
+
+## A readiness probe that failed under load
+
+While most voters have no primary, lag does not count against `/ready`. A test of that timed out on a machine at load 75. It assumed that the outage is confirmed within its limit of 1 s, and the time
+until then counts for good. Reading the code showed a second cause: one survey that a slow voter missed restarted the downtime, so all followers, and with them the service, stayed unready for the rest of the outage.
+The start is now kept until a primary is seen. The logs do not show which of the two caused that failure.

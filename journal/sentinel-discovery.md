@@ -11,6 +11,7 @@ Native clients for Go, Java and Node would each repeat some 1,500 lines of routi
 | ioredis 6.2.0 | `GET-MASTER-ADDR-BY-NAME`, `SENTINELS`, `SLAVES`, then `INFO` on the data connection | It disconnects unless `role` is `master` or `slave` |
 | go-redis 9.24.1 | The same without `INFO`; subscribes to two channels and pings there | `PING` needs the reply of a subscriber. A null reply reaches the application as `redis.Nil` |
 | Jedis 8.1.0 | Asks once per sentinel, then only listens to `+switch-master` | Without messages it never fails over. A change between its question and its subscription would be lost, so a connection remembers what it was told |
+| node-redis 6.4.0 (run once, as a named user) | `MASTER`, `SENTINELS`, `REPLICAS`, `PSUBSCRIBE` | 4,146 commits across a kill, each applied once, with a longest pause of 0.22 s |
 | Lettuce (read, not run) | `MASTER`, `REPLICAS`, `PSUBSCRIBE *` | Patterns |
 
 ## Decisions

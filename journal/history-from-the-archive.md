@@ -1,0 +1,39 @@
+# Reading the past from a backup
+
+A trial as a new user (by a model) needed a whole restore and a second server to read one row as it was, and `tail` could not read the log that the backup already held.
+
+## `tail --repository`
+
+| Option | Verdict |
+|---|---|
+| Restore the log into a temporary node, and run the usual `tail` | Needs disk for the whole range, which is terabytes for a month |
+| Decode the objects as they arrive (chosen) | The feed's decoder needed only frames and a catalog. A scan one object ahead applies the schema changes to the catalog of the preceding checkpoint |
+
+An import is read when its commit is reached, by a second download, so open and aborted ones cost no memory. The pages go through the server's encoder and the client's decoder. That costs a copy, and makes
+the lines equal to a node's by construction; the test compares them byte for byte. 67 MB of log became 801,172 lines in 0.8 s, and 0.16 s with a filter that matched none.
+
+## `export --repository`
+
+Replay reads no row, so a checkpoint without some files still replays to the right rows for the remaining keys. The export restores such a checkpoint and reads it through a temporary node, which keeps all its formats.
+
+| Version | Fetched for one row, besides the log |
+|---|---|
+| Only the files whose key range has the prefix | 1,037 of 1,804 MB (57%). The wrong guess was that few files would remain: under load and imports, each of 17 runs had one |
+| Range requests for the index and the blocks, copied into small files (chosen) | 25 kB of 6,674 MB, in another database with two such files. With its 67 MB of log that is 1% of a restore |
+
+The log since the checkpoint is now the cost, and `--checkpoint-interval` bounds it. At 40,000 commits/s, an hour is about 48 GB. No run used more than 7 GB of table files. rclone's S3 server answers a
+range request with status 200, so the export falls back on whole files, as a resumed restore does.
+
+## Encryption
+
+An `ObjectStore` wrapper would have covered every call. But a multipart upload does not tell it which part is the last, and S3 refuses a short part before a trailer. The repository knows each length, so it encrypts there.
+Blocks carry their own nonce and no object has a header, which keeps parts equal and ranges trivial, for 44 bytes per 64 KiB. A marker object could be lost, and would then block a restore. So each block names its key,
+and only `head` and `database` turn a mismatch into "wrong key"; elsewhere it is damage, which the audit repairs.
+
+With 6.7 GB on tmpfs, one run each: a backup took 14.9 s plain and 19.7 s encrypted, and a restore 2.6 and 4.5 s.
+
+## `undo` is not built
+
+It must never overwrite a later write. A row that the bad commit left in place needs a `CHECK` of its version, and only the 16 MiB of a commit can hold those, so a nightly import could not be undone.
+That needs a version condition inside `IMPORT.PART`. Deleted rows could return through `INSERT`, but under load some row is always being recreated, and the import would conflict each time. `PUTIFABSENT` avoids that, and then
+the skipped rows must be listed from the feed after the commit. A row that was recreated and deleted again shows only in the feed too.
