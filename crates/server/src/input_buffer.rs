@@ -1,16 +1,11 @@
 //! The bytes that a connection has received but not executed.
 
 use crate::budget::{GRANULARITY_BYTES, SMALL_BUFFER_BYTES};
-use crate::spare_buffer::SpareBuffer;
 
 /// A large request is held three times: as input, as a copy for a blocking thread, and bound.
 const LARGE_REQUEST_COPY_COUNT: usize = 3;
 /// The capacity that a request of 64 KiB can reach, as the buffer grows by half.
 pub const MAX_MEDIUM_INPUT_BYTES: usize = 96 << 10;
-
-thread_local! {
-    static SPARE_BUFFER: SpareBuffer<SMALL_BUFFER_BYTES> = const { SpareBuffer::new() };
-}
 
 #[derive(Default)]
 pub struct InputBuffer {
@@ -53,9 +48,6 @@ impl InputBuffer {
 
     /// Returns a buffer of at least `capacity` bytes, to which received bytes are appended.
     pub fn prepare_receive(&mut self, capacity: usize) -> &mut Vec<u8> {
-        if self.buffer.capacity() == 0 && capacity == SMALL_BUFFER_BYTES {
-            self.buffer = SPARE_BUFFER.with(SpareBuffer::take_buffer);
-        }
         self.buffer.drain(..std::mem::take(&mut self.start_offset));
         self.buffer.reserve_exact(capacity - self.buffer.len());
         &mut self.buffer
@@ -70,9 +62,7 @@ impl InputBuffer {
     /// Releases the allocation if most of it is unused, so that an idle connection holds none.
     pub fn release_memory(&mut self) {
         if self.get_length() <= self.get_capacity() / 4 {
-            let unexecuted = self.get_bytes().to_vec();
-            let released = std::mem::replace(&mut self.buffer, unexecuted);
-            SPARE_BUFFER.with(|spare| spare.recycle_buffer(released));
+            self.buffer = self.get_bytes().to_vec();
             self.start_offset = 0;
         }
     }

@@ -40,7 +40,6 @@ mod session;
 mod settings;
 mod slow_log;
 mod snapshots;
-mod spare_buffer;
 mod table_repair;
 mod table_sizes;
 mod transport;

@@ -4,13 +4,8 @@
 use std::collections::VecDeque;
 
 use crate::budget::{GRANULARITY_BYTES, SMALL_BUFFER_BYTES};
-use crate::spare_buffer::SpareBuffer;
 
 const CHUNK_BYTES: usize = 64 << 10;
-
-thread_local! {
-    static SPARE_CHUNK: SpareBuffer<{ GRANULARITY_BYTES - 1 }> = const { SpareBuffer::new() };
-}
 
 #[derive(Default)]
 pub struct OutputBuffer {
@@ -33,7 +28,7 @@ impl OutputBuffer {
             self.end_chunk();
         }
         if self.last_chunk.capacity() == 0 {
-            self.last_chunk = SPARE_CHUNK.with(SpareBuffer::take_buffer);
+            self.last_chunk.reserve_exact(GRANULARITY_BYTES - 1);
         }
         &mut self.last_chunk
     }
@@ -84,9 +79,7 @@ impl OutputBuffer {
                 self.full_chunk_capacity -= chunk.capacity();
                 self.full_chunk_length -= chunk.len();
             }
-            None => {
-                SPARE_CHUNK.with(|spare| spare.recycle_buffer(std::mem::take(&mut self.last_chunk)))
-            }
+            None => self.last_chunk = Vec::new(),
         }
     }
 }
