@@ -46,7 +46,11 @@ The kernel's part is one receive and one send, because each commit arrives alone
 So one batch for all connections of a turn could save at most 3 µs of the primary's 29. It would have to be split again at each cold row, and was not built. The lookups are bound by page walks, which do not overlap further.
 [Profile-guided optimization](profile-guided-build.md) gains about as much without a new mechanism.
 
+One spare input buffer and one spare reply buffer per thread lowered the allocator's share of an I/O thread from 4.3% to 4.0%, with 3,000 connections. That is committed and reverted:
+"Lend each I/O thread's input and reply buffers to one connection after another". On that overloaded machine, 3,000 connections doubled the time of every part, the kernel's too.
+
 ## A common reconnect
 
 `benchmarks/disturb-ledger.py` closes all 3,000 TLS connections under 100,000 commits/s. They were back after 1.9 to 2.3 s, with an RSA certificate and with a P-256 one.
 **Wrong guess:** a timer of the server, because the times were so equal. The generator's two threads were saturated by their side of the handshakes.
+With `--commit-threads 6`, 99% were back after 1.3 s and 1.1 s, and the slowest commit took 1.4 and 1.1 s (a busy machine, one run each). The server needs about 1 ms of CPU time per RSA handshake.

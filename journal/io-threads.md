@@ -1,5 +1,7 @@
 # Active I/O threads, and the CPU time of a commit
 
+[The controller](io-thread-scaling.md) and [the helpers of replay](queued-inserts.md) have changed since.
+
 ## Problem
 
 The changes of [the serial stage](serial-stage.md) and [parallel apply](parallel-apply.md) had made a commit more expensive than in `2bc7889`, and the peak no higher.

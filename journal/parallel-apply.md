@@ -1,5 +1,7 @@
 # Parallel apply
 
+[Queued inserts](queued-inserts.md) have since replaced the join at each step.
+
 ## Problem
 
 Apply was the first stage to saturate. At 300,000 commits/s its thread took 3.1 µs per commit, so it was 94% busy. It had three faults:
