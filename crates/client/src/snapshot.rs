@@ -12,8 +12,8 @@ use crate::{
 /// One state of the database, pinned on one node.
 ///
 /// It survives a lost connection, but no other node has it. The node releases it on
-/// [`Snapshot::close`], at a restart, or when it has been idle for too long.
-#[derive(Debug)]
+/// [`Snapshot::close`], at a restart, or when it has been idle for too long. Closing a clone closes all.
+#[derive(Clone, Debug)]
 pub struct Snapshot {
     client: Client,
     node: NodeIndex,
@@ -49,6 +49,35 @@ impl Snapshot {
     /// Returns the commit whose state the snapshot holds.
     pub fn get_lsn(&self) -> Lsn {
         self.lsn
+    }
+
+    /// Returns the same snapshot with its own connection, so that the node executes its reads in parallel
+    /// with those of this one.
+    pub fn clone_without_connections(&self) -> Self {
+        Self {
+            client: self.client.clone_without_connections(),
+            ..self.clone()
+        }
+    }
+
+    /// Returns the next few ascending keys above `after` that start with `prefix`, and divide `table` into
+    /// ranges of a few MiB. Returns none at the end.
+    pub async fn list_split_keys(
+        &self,
+        table: &str,
+        prefix: &[u8],
+        after: &[u8],
+    ) -> Result<Vec<Bytes>> {
+        let mut command = Command::new("SNAPSHOT.SPLIT");
+        command.add(&self.id).add(table);
+        command.add("PREFIX").add(prefix).add("AFTER").add(after);
+        let reply = self
+            .client
+            .get_router()
+            .execute_on_node(self.node, &command);
+        (reply.await?.into_array()?.into_iter())
+            .map(|key| key.into_bytes())
+            .collect()
     }
 
     /// Runs `queries` on the snapshot.

@@ -88,6 +88,12 @@ pub enum Command<'a> {
     CloseSnapshot {
         snapshot_id: u64,
     },
+    SplitSnapshot {
+        snapshot_id: u64,
+        table: &'a [u8],
+        prefix: &'a [u8],
+        after: &'a [u8],
+    },
     Digest {
         at_lsn: Option<u64>,
     },
@@ -231,6 +237,12 @@ impl<'a> Command<'a> {
             CommandKind::CloseSnapshot => Self::CloseSnapshot {
                 snapshot_id: arguments.take_number("snapshot_id")?,
             },
+            CommandKind::SplitSnapshot => Self::SplitSnapshot {
+                snapshot_id: arguments.take_number("snapshot_id")?,
+                table: arguments.take_bytes("table")?,
+                prefix: arguments.take_option_bytes("PREFIX")?,
+                after: arguments.take_option_bytes("AFTER")?,
+            },
             CommandKind::Digest => Self::Digest {
                 at_lsn: arguments
                     .take_if_keyword("AT")
@@ -348,6 +360,14 @@ impl<'a> Command<'a> {
 }
 
 impl<'a> Arguments<'a> {
+    /// Takes `keyword` and its value. Returns the empty string if another argument is next.
+    fn take_option_bytes(&mut self, keyword: &'static str) -> Result<&'a [u8], Error> {
+        match self.take_if_keyword(keyword) {
+            true => self.take_bytes(keyword),
+            false => Ok(&[]),
+        }
+    }
+
     /// Takes the name of a command, and that of its subcommand if they differ in their role. The name
     /// of a schema, subscription or user command remains.
     #[inline]
@@ -373,6 +393,7 @@ impl<'a> Arguments<'a> {
             b"FEED.READ" => CommandKind::ReadFeed,
             b"SNAPSHOT.OPEN" => CommandKind::OpenSnapshot,
             b"SNAPSHOT.CLOSE" => CommandKind::CloseSnapshot,
+            b"SNAPSHOT.SPLIT" => CommandKind::SplitSnapshot,
             b"DB.DIGEST" => CommandKind::Digest,
             b"DB.DIGESTRANGE" => CommandKind::DigestRange,
             b"DB.PIN" => CommandKind::PinView,

@@ -70,6 +70,10 @@ const COMMANDS: &[(&str, &str)] = &[
     ),
     ("snapshot.close", "snapshot_id: releases a snapshot"),
     (
+        "snapshot.split",
+        "snapshot_id table [PREFIX p] [AFTER key]: returns keys that divide a scan",
+    ),
+    (
         "feed.read",
         "cursor [LIMIT n] [WAIT ms]: returns the transactions that committed after a cursor",
     ),

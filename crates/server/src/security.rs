@@ -85,6 +85,7 @@ impl Role {
             | CommandKind::ListTableSizes
             | CommandKind::OpenSnapshot
             | CommandKind::CloseSnapshot
+            | CommandKind::SplitSnapshot
             | CommandKind::GetUserName
             | CommandKind::Info
             | CommandKind::DescribeRole

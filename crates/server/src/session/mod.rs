@@ -17,6 +17,7 @@ mod pinned_views;
 mod reads;
 mod rights;
 mod sharing;
+mod split_keys;
 mod users;
 mod waits;
 mod writes;
@@ -254,6 +255,15 @@ impl<'a> Session<'a> {
                 (self.context.snapshots).check_owner(snapshot_id, self.access.as_deref())?;
                 self.context.snapshots.close(snapshot_id)?;
                 self.get_writer().write_status("OK");
+            }
+            Command::SplitSnapshot {
+                snapshot_id,
+                table,
+                prefix,
+                after,
+            } => {
+                self.list_split_keys(snapshot_id, table, prefix, after)
+                    .await?
             }
             Command::Digest { at_lsn } => self.compute_digest(at_lsn).await?,
             Command::DigestRange {

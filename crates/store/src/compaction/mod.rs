@@ -13,7 +13,7 @@ pub(crate) mod read_cost;
 mod reclaim;
 mod scheduler;
 mod space;
-mod split;
+pub(crate) mod split;
 pub(crate) mod tiering;
 
 use std::sync::Arc;

@@ -36,8 +36,8 @@ pub(super) fn choose_split_keys(
     keys.skip(1).take(max_count).collect()
 }
 
-/// Returns the length of the files of `run` below `key`. The merge itself reports an error.
-fn estimate_offset(run: &Run, key: &[u8]) -> Option<u64> {
+/// Returns the length of the files of `run` below `key`. The read of the rows reports an error.
+pub(crate) fn estimate_offset(run: &Run, key: &[u8]) -> Option<u64> {
     let (earlier, later) = run
         .files
         .split_at(run.find_file_index(AbbreviatedKey::new(key)));
@@ -47,7 +47,7 @@ fn estimate_offset(run: &Run, key: &[u8]) -> Option<u64> {
     Some(offset + earlier.iter().map(|file| file.get_length()).sum::<u64>())
 }
 
-fn estimate_key(run: &Run, mut offset: u64) -> Option<Vec<u8>> {
+pub(crate) fn estimate_key(run: &Run, mut offset: u64) -> Option<Vec<u8>> {
     for file in &run.files {
         match offset.checked_sub(file.get_length()) {
             Some(remainder) => offset = remainder,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use waybill_entry::MergeOperator;
 use waybill_prefetch::interleave::run_to_completion;
 
+use crate::compaction::split::{estimate_key, estimate_offset};
 use crate::key::KeyRange;
 use crate::layer::Layer;
 use crate::read::iterator_options::IteratorOptions;
@@ -17,6 +18,9 @@ use crate::{ReadError, Result, SequenceNumber};
 const MIN_SPLIT_RUN_BYTES: u64 = 16 << 20;
 const MAX_SPLIT_COUNT: u64 = 256;
 const MAX_SPLIT_ROW_BYTES: u64 = 256 << 10;
+/// An offset inside a long row has no key, so several offsets are tried, this far apart.
+const PROBE_STEP_BYTES: u64 = 4 << 10;
+const MAX_PROBE_COUNT: u64 = 16;
 
 /// The rows of one table at one moment.
 #[derive(Clone)]
@@ -50,6 +54,31 @@ impl TableScanner {
         let max_count = (total_bytes / MIN_SPLIT_RUN_BYTES).clamp(1, MAX_SPLIT_COUNT);
         let step = keys.len().div_ceil(max_count as usize).max(1);
         keys.into_iter().skip(step / 2).step_by(step).collect()
+    }
+
+    /// Returns ascending keys above `lower`, with an average of `range_bytes` of files between each two.
+    /// Each key costs a disk read. They end early in a run of long rows, and need not be keys of rows.
+    pub fn iter_range_ends(&self, lower: &[u8], range_bytes: u64) -> impl Iterator<Item = Vec<u8>> {
+        let sample_run = |run| {
+            let start = estimate_offset(run, lower)?;
+            let keys = (1..).map_while(move |index| {
+                (0..MAX_PROBE_COUNT).find_map(|probe| {
+                    estimate_key(run, start + index * range_bytes + probe * PROBE_STEP_BYTES)
+                })
+            });
+            Some(keys.peekable())
+        };
+        let runs = self.layers.iter().filter_map(Layer::as_run);
+        let mut samples = Vec::from_iter(runs.filter_map(|run| sample_run(run)));
+        let mut previous = lower.to_vec();
+        std::iter::from_fn(move || {
+            let next_keys = samples.iter_mut().filter_map(|keys| {
+                while keys.next_if(|key| *key <= previous).is_some() {}
+                keys.peek()
+            });
+            previous = next_keys.min()?.clone();
+            Some(previous.clone())
+        })
     }
 
     /// Calls `visit` with the key, version and value of each row with `lower <= key < upper`, in

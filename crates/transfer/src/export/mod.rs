@@ -7,6 +7,7 @@ mod fields;
 mod lock;
 mod outputs;
 mod pages;
+mod parallel_scan;
 mod parquet_file;
 mod rows;
 
@@ -16,13 +17,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use waybill_client::{Client, Lsn, RowPage, Scan, Snapshot, TableDefinition};
+use waybill_client::{Client, Lsn, RowPage, Snapshot, TableDefinition};
 
 use self::chunks::{ChunkEncoder, ChunkWriter};
 use self::fields::RowFields;
 use self::outputs::Outputs;
 pub use self::pages::read_next_page;
 use self::pages::{PageSource, Parts};
+use self::parallel_scan::ParallelScan;
 use self::parquet_file::{ParquetEncoder, ROW_GROUP_BYTES};
 use self::rows::{CsvOptions, RowFormatter};
 use crate::job::{Job, KeyOptions, plan_jobs};
@@ -59,6 +61,9 @@ pub struct ExportOptions {
     /// Add the field waybill_version, which a copy needs to apply `expire` from the change feed.
     #[arg(long)]
     row_versions: bool,
+    /// The number of key ranges that are read at once. Fewer put less load on the node.
+    #[arg(long, value_name = "COUNT", default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..=32))]
+    connections: u8,
     #[command(flatten)]
     csv: CsvOptions,
     /// The LSN to report instead of the snapshot's, if the node only holds a copy of that state.
@@ -165,7 +170,12 @@ async fn write_files(
         let fields = RowFields::new(job, format, options.row_versions)?;
         let prefix = options.get_prefix();
         let source = PageSource {
-            pages: snapshot.scan_pages(Scan::new(&job.table.name, 1).with_prefix(prefix)),
+            pages: ParallelScan::new(
+                snapshot,
+                &job.table.name,
+                prefix,
+                options.connections.into(),
+            ),
             report_progress: &report_progress,
         };
         let sync_file = move |file: &File| if is_stream { Ok(()) } else { file.sync_all() };

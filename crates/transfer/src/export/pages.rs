@@ -7,12 +7,18 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use waybill_client::{PagedScan, RowPage};
 
+use super::parallel_scan::ParallelScan;
 use crate::ignore_memory_refusal;
 
 /// The number of pages or row groups that are being formatted, or that wait for the output.
 const QUEUE_CAPACITY: usize = 4;
 const PAGE_BYTES: usize = 1 << 20;
 const MAX_PAGE_ROW_COUNT: usize = 4096;
+
+/// Returns the number of rows like those of `page` that fill a page.
+pub(super) fn choose_page_limit(page: &RowPage) -> usize {
+    (page.get_row_count() * PAGE_BYTES / page.get_length()).clamp(1, MAX_PAGE_ROW_COUNT)
+}
 
 /// Returns the next page, and sets the limit of the following one from the size of its rows.
 pub async fn read_next_page(pages: &mut PagedScan<'_>) -> Result<Option<RowPage>> {
@@ -21,10 +27,7 @@ pub async fn read_next_page(pages: &mut PagedScan<'_>) -> Result<Option<RowPage>
             continue;
         };
         if let Some(page) = &page {
-            pages.set_limit(
-                (page.get_row_count() * PAGE_BYTES / page.get_length())
-                    .clamp(1, MAX_PAGE_ROW_COUNT),
-            );
+            pages.set_limit(choose_page_limit(page));
         }
         return Ok(page);
     }
@@ -60,7 +63,7 @@ impl<T> Iterator for Parts<T> {
 }
 
 pub struct PageSource<'a> {
-    pub pages: PagedScan<'a>,
+    pub pages: ParallelScan<'a>,
     /// Receives the number of rows of each page.
     pub report_progress: &'a dyn Fn(u64),
 }
@@ -102,7 +105,7 @@ impl PageSource<'_> {
     async fn read_part(&mut self, part_bytes: usize) -> Result<Vec<RowPage>> {
         let (mut pages, mut length) = (Vec::new(), 0);
         while length <= part_bytes
-            && let Some(page) = read_next_page(&mut self.pages).await?
+            && let Some(page) = self.pages.read_next_page().await?
         {
             (self.report_progress)(page.get_row_count() as u64);
             length += page.get_length();

@@ -3,6 +3,7 @@
 mod conditional_modes;
 mod lost_connections;
 mod outputs;
+mod parallel_export;
 mod receipts;
 mod round_trips;
 mod types;

@@ -69,6 +69,7 @@ fn imports_and_snapshots_belong_to_their_user() {
     for request in [
         &read,
         &format!("SNAPSHOT.OPEN SNAPSHOT {id}"),
+        &format!("SNAPSHOT.SPLIT {id} t"),
         &format!("SNAPSHOT.CLOSE {id}"),
     ] {
         assert_contains(&other.execute(request), "is not open");

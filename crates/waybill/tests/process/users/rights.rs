@@ -90,6 +90,8 @@ const REQUESTS: &[(&str, Need)] = &[
     ("READ SCHEMA t", Table),
     ("SNAPSHOT.OPEN", AnyRow("READ")),
     ("SNAPSHOT.CLOSE 1", Nothing),
+    ("SNAPSHOT.SPLIT 1 t PREFIX a/ AFTER a", Rows(READ)),
+    ("SNAPSHOT.SPLIT 1 t AFTER a/", WholeTable("READ")),
     ("FEED.READ NOW TABLE t PREFIX a/", Rows(READ)),
     ("FEED.READ NOW TABLE t", WholeTable("READ")),
     ("FEED.READ NOW", AllTables("READ")),
