@@ -203,7 +203,10 @@ fn invalid_expiry_deletes_nothing() {
         ("- t AGE -1s", "ERR AGE must be a duration with a unit"),
         ("- t BEFORE 1000", "ERR BEFORE 1000 is above the next LSN"),
         ("- u AGE 0s", "ERR no such table"),
-        ("t AGE 0s", "ERR expected AGE or BEFORE after the id"),
+        (
+            "t AGE 0s",
+            "ERR expected AGE, BEFORE or COLUMN after the id",
+        ),
     ] {
         let reply = primary.execute(&format!("TABLE.EXPIRE {arguments}"));
         assert!(reply.starts_with(expected), "{reply}");
