@@ -25,7 +25,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// With less, the misses of an empty row cache cost little more than CPU time.
 const MIN_UNCACHED_SHARE: f64 = 0.1;
 /// The longest time for which a follower is not ready.
-const WARM_UP_TIMEOUT: Duration = Duration::from_secs(5);
+const WARM_UP_TIMEOUT: Duration = Duration::from_secs(7);
 /// The time in which a peer must answer `INFO` to be a source.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,7 +45,7 @@ struct PassLimits {
 }
 
 const WARM_UP_LIMITS: PassLimits = PassLimits {
-    concurrent_batch_count: 12,
+    concurrent_batch_count: 48,
     cold_batch_delay: Duration::ZERO,
     page_delay: Duration::ZERO,
     capacity_divisor: 1,
