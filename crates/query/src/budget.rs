@@ -26,9 +26,9 @@ impl Default for WorkBudget {
 
 impl WorkBudget {
     #[inline]
-    pub(crate) fn charge_examined_row(&mut self, length: usize) {
-        self.examined_row_count = self.examined_row_count.saturating_sub(1);
-        self.examined_bytes = self.examined_bytes.saturating_sub(length);
+    pub(crate) fn charge_examined_rows(&mut self, row_count: usize, row_length: usize) {
+        self.examined_row_count = self.examined_row_count.saturating_sub(row_count);
+        self.examined_bytes = self.examined_bytes.saturating_sub(row_count * row_length);
     }
 
     #[inline]

@@ -14,6 +14,8 @@ use crate::{ReadSource, RowSink, WorkBudget};
 
 /// The work of passing one key in a scan, beyond that of its bytes.
 const STEP_WORK_BYTES: usize = 128;
+/// The work of counting a key without decoding it.
+const SKIP_WORK_BYTES: usize = 16;
 /// The work of looking up the row of an entry.
 const LOOKUP_WORK_BYTES: usize = 1024;
 /// The entries between two seeks in an index. The disk reads of their rows overlap.
@@ -131,21 +133,26 @@ struct PageBuilder<'a, S> {
 impl<'a, S: RowSink> PageBuilder<'a, S> {
     /// Counts the rows of the table, or the entries of the index.
     fn count_keys(&mut self) -> Result<(), S::Error> {
-        self.scan_range(|builder, _, _, _| {
-            builder.page.row_count += 1;
-            Ok(())
-        })
+        let (FindPlan { range, order, .. }, limit) = (self.plan, self.budget.examined_row_count);
+        let Some(scan) = create_scan_options(range, order.is_reverse, limit.max(1)) else {
+            return Ok(());
+        };
+        let (ReadSource { view, io_mode }, mut result) = (self.source, Ok(()));
+        view.count_rows(order.source, scan, io_mode, |key, row, row_count| {
+            self.page.row_count += row_count;
+            let length = key.len() + row.len();
+            self.budget.charge_examined_rows(row_count, length);
+            let skip_work_bytes = (row_count - 1) * SKIP_WORK_BYTES;
+            result = (self.sink).record_work(STEP_WORK_BYTES + length + skip_work_bytes);
+            match result.is_err() || self.end_page_if_full(key) {
+                true => ControlFlow::Break(()),
+                false => ControlFlow::Continue(()),
+            }
+        })?;
+        result
     }
 
     fn scan_rows(&mut self) -> Result<(), S::Error> {
-        self.scan_range(Self::add_row_if_selected)
-    }
-
-    #[inline]
-    fn scan_range(
-        &mut self,
-        examine_row: impl Fn(&mut Self, &[u8], u64, &[u8]) -> Result<(), S::Error>,
-    ) -> Result<(), S::Error> {
         let (FindPlan { range, order, .. }, limit) = (self.plan, self.plan.estimate_key_count());
         let Some(scan) = create_scan_options(range, order.is_reverse, limit) else {
             return Ok(());
@@ -153,7 +160,7 @@ impl<'a, S: RowSink> PageBuilder<'a, S> {
         let (ReadSource { view, io_mode }, mut result) = (self.source, Ok(()));
         view.scan(order.source, scan, io_mode, |key, version, row| {
             if let Err(error) = (self.charge_work(STEP_WORK_BYTES, key.len() + row.len()))
-                .and_then(|()| examine_row(self, key, version, row))
+                .and_then(|()| self.add_row_if_selected(key, version, row))
             {
                 result = Err(error);
                 return ControlFlow::Break(());
@@ -255,7 +262,7 @@ impl<'a, S: RowSink> PageBuilder<'a, S> {
 
     #[inline]
     fn charge_work(&mut self, fixed_work_bytes: usize, length: usize) -> Result<(), S::Error> {
-        self.budget.charge_examined_row(length);
+        self.budget.charge_examined_rows(1, length);
         self.sink.record_work(fixed_work_bytes + length)
     }
 

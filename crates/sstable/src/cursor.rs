@@ -120,6 +120,47 @@ impl<'a> Cursor<'a> {
         self.decode_entry(group[later_index].get_shared_length())
     }
 
+    /// Moves a forward cursor over up to `max_count` entries of its block, while they are rows with at
+    /// least `min_version` and a key below `bound`. It decodes only the last. Returns their number.
+    pub fn skip_rows(
+        &mut self,
+        bound: Option<&[u8]>,
+        min_version: u64,
+        max_count: usize,
+    ) -> Result<usize, ReadError> {
+        let block = Block::new(&self.block);
+        let search = bound.map(|bound| block.begin_search(bound, false));
+        if self.reverse || self.get_entry().is_none() || matches!(search, Some(None)) {
+            return Ok(0);
+        }
+        let is_row = |record: &&Record| {
+            matches!(record.get_kind(), EntryValue::Put(())) && record.version >= min_version
+        };
+        let (mut group, mut first_index, mut count) = (Group::new(), self.record_index + 1, 0);
+        for group_index in self.group_index..block.get_group_count() {
+            block.read_group(group_index, &mut group);
+            let end_index = (search.as_ref().and_then(Option::as_ref))
+                .map_or(group.len(), |(search, _)| {
+                    block.count_selected_records(*search, &group)
+                });
+            let records = group[..end_index].iter().skip(first_index);
+            let row_count = records.take(max_count - count).take_while(is_row).count();
+            if row_count > 0 {
+                (self.group_index, self.record_index) = (group_index, first_index + row_count - 1);
+                count += row_count;
+            }
+            if first_index + row_count < group.len() {
+                break;
+            }
+            first_index = 0;
+        }
+        if count > 0 {
+            block.read_group(self.group_index, &mut self.decoded.group);
+            self.decode_entry(0)?;
+        }
+        Ok(count)
+    }
+
     /// Returns the first page of the block that the cursor has read last.
     pub(crate) fn get_block_page(&self) -> u32 {
         self.block_page

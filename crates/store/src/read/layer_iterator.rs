@@ -140,6 +140,24 @@ impl<'a> LayerIterator<'a> {
         Ok(self.load_abbreviation())
     }
 
+    /// See [`Cursor::skip_rows`]. It stays within the range, and does not move in a memtable.
+    pub fn skip_rows(
+        &mut self,
+        bound: Option<&[u8]>,
+        min_version: u64,
+        max_count: usize,
+    ) -> Result<usize, ReadError> {
+        let LayerCursor::Run(cursor) = &mut self.cursor else {
+            return Ok(0);
+        };
+        let bound = bound.into_iter().chain(self.options.range.upper).min();
+        let count = (cursor.get_file_cursor_mut()).map_or(Ok(0), |cursor| {
+            cursor.skip_rows(bound, min_version, max_count)
+        })?;
+        self.load_abbreviation();
+        Ok(count)
+    }
+
     /// Moves to the first entry past `fragment`. Returns whether there is one.
     pub fn skip(&mut self, layers: &'a [Layer], fragment: &'a Fragment) -> Result<bool, ReadError> {
         for _ in 0..self.options.get_seek_cost() {

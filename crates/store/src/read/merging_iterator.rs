@@ -23,6 +23,9 @@ const MAX_CACHE_ONLY_SKIP_COUNT: u64 = 2048;
 const MIN_EXPIRED_COUNT_FOR_SEARCH: u64 = 8;
 const EXPIRED_FILE_SEARCH_INTERVAL: u64 = 256;
 
+/// The consecutive rows from one source after which a count tries to skip.
+const MIN_SKIP_STREAK_LENGTH: u64 = 2;
+
 /// The position of an iterator in the range tombstones of one layer.
 struct FragmentCursor<'a> {
     layer_index: usize,
@@ -57,6 +60,8 @@ pub(crate) struct MergingIterator<'a> {
     leading_source: Option<usize>,
     fragment_cursors: Vec<FragmentCursor<'a>>,
     skip_count: u64,
+    /// The source of the last call of [`Self::skip_rows`], and the number of calls before with it.
+    streak: (usize, u64),
     /// The buffers of [`Self::fold_entry`].
     folded: FoldedEntry,
     pub span_finder: SpanFinder,
@@ -95,6 +100,7 @@ impl<'a> MergingIterator<'a> {
             leading_source: None,
             fragment_cursors: fragment_cursors.collect(),
             skip_count: 0,
+            streak: (0, 0),
             folded: FoldedEntry::default(),
             span_finder: SpanFinder::new(options.min_tombstone_span_length),
         }
@@ -212,6 +218,34 @@ impl<'a> MergingIterator<'a> {
             self.advance_source(next)?;
         }
         self.advance_source(current)
+    }
+
+    /// Moves from the current row, which is not expired, over up to `max_count` more such rows if that
+    /// needs no merging. Returns their number. The iterator must have all its sources.
+    pub fn skip_rows(&mut self, expiry_lsn: u64, max_count: usize) -> Result<usize, ReadError> {
+        let Some((&current, others)) = self.order.split_last() else {
+            return Ok(0);
+        };
+        // Where the sources alternate, the attempt would cost more than it saves.
+        let (last_source, streak_length) = &mut self.streak;
+        *streak_length = if *last_source == current {
+            *streak_length + 1
+        } else {
+            0
+        };
+        *last_source = current;
+        if *streak_length < MIN_SKIP_STREAK_LENGTH
+            || self.leading_source != Some(current)
+            || !self.fragment_cursors.is_empty()
+        {
+            return Ok(0);
+        }
+        let Some(&next) = others.last() else {
+            return self.sources[current].skip_rows(None, expiry_lsn, max_count);
+        };
+        let [source, next] =
+            (self.sources.get_disjoint_mut([current, next])).expect("each source is queued once");
+        source.skip_rows(Some(next.get_key()), expiry_lsn, max_count)
     }
 
     /// Counts the current entry as deleted, so that a scan over very many leaves a latency-critical

@@ -4,6 +4,7 @@
 //! defers each of those until it has descended to the run's maximum suffix, so a scan of the newest
 //! keys never opens the older runs.
 
+use std::cell::Cell;
 use std::ops::ControlFlow;
 
 use smallvec::SmallVec;
@@ -66,11 +67,14 @@ impl<'a> UnopenedLayer<'a> {
 
 /// Calls `visit` with the key, version and value of each row of `options` until it returns `Break`.
 /// Omits the rows with a version below `expiry_lsn`. Returns the spans that the scan has passed.
+///
+/// Between two visits, it may pass up to `skip_allowance` rows without one, and subtracts them from that.
 pub(crate) async fn scan_layers<'a>(
     layers: &'a [Layer],
     options: IteratorOptions<'a>,
     operator: &dyn MergeOperator,
     expiry_lsn: u64,
+    skip_allowance: Option<&Cell<usize>>,
     mut visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<()>,
 ) -> Result<Vec<TombstoneSpan>, ReadError> {
     // The layers that are due first come last.
@@ -125,7 +129,15 @@ pub(crate) async fn scan_layers<'a>(
         let is_expired = entry.version < expiry_lsn;
         match entry.value.into_bytes().filter(|_| !is_expired) {
             Some(value) if visit(entry.key, entry.version, value).is_break() => break,
-            Some(_) => iterator.span_finder.end_span(),
+            Some(_) => {
+                iterator.span_finder.end_span();
+                if let Some(allowance) = skip_allowance.filter(|_| unopened.is_empty())
+                    && let count @ 1.. = iterator.skip_rows(expiry_lsn, allowance.get() + 1)?
+                {
+                    allowance.set(allowance.get() + 1 - count);
+                    continue;
+                }
+            }
             None => iterator.count_skipped_entry()?,
         }
         iterator.pass_key()?;

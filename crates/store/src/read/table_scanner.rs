@@ -93,7 +93,14 @@ impl TableScanner {
             sequence: self.sequence,
             ..IteratorOptions::sequential(KeyRange { lower, upper })
         };
-        let scan = scan_layers(&self.layers, options, self.operator, self.expiry_lsn, visit);
+        let scan = scan_layers(
+            &self.layers,
+            options,
+            self.operator,
+            self.expiry_lsn,
+            None,
+            visit,
+        );
         (run_to_completion(scan).map(drop))
             .inspect_err(|error| self.damage.record_read_error(error))
             .map_err(ReadError::into_storage_error)

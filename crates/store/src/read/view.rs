@@ -1,5 +1,6 @@
 //! Immutable snapshots of all tables.
 
+use std::cell::Cell;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -178,11 +179,49 @@ impl<S> View<S> {
                 .for_each(|fill| fill.add_row(key, version, value));
             visit(key, version, value)
         };
-        self.scan_table_layers(table, scan, mode, visit).await?;
+        self.scan_table_layers(table, scan, mode, None, visit)
+            .await?;
         if let Some(fill) = fill.filter(|_| !is_abandoned) {
             fill.finish();
         }
         Ok(())
+    }
+
+    /// As [`Self::scan`], but may pass many rows in one step. `visit` gets the key and the value of the
+    /// last row of each step, and the number of its rows.
+    pub fn count_rows(
+        &self,
+        table: TableId,
+        scan: ScanOptions<'_>,
+        mode: IoMode,
+        mut visit: impl FnMut(&[u8], &[u8], usize) -> ControlFlow<()>,
+    ) -> Result<(), ReadError> {
+        // The row cache can answer a scan within one prefix.
+        let spans_prefixes = |table: &&TableView| {
+            scan.limit > 0 && (table.key_prefix.get_scan_prefix(scan.lower, scan.upper)).is_none()
+        };
+        let Some(table_view) = self.find_table(table).filter(spans_prefixes) else {
+            return self.scan(table, scan, mode, |key, _, value| visit(key, value, 1));
+        };
+        // The rows that may still be counted, besides the next visited one.
+        let (allowance, mut remaining_count) = (Cell::new(scan.limit - 1), scan.limit);
+        let visit_step = |key: &[u8], _, value: &[u8]| {
+            let step_count = remaining_count - allowance.get();
+            remaining_count -= step_count;
+            visit(key, value, step_count)?;
+            allowance.set(remaining_count.saturating_sub(1));
+            match remaining_count {
+                0 => ControlFlow::Break(()),
+                _ => ControlFlow::Continue(()),
+            }
+        };
+        run_to_completion(self.scan_table_layers(
+            table_view,
+            scan,
+            mode,
+            Some(&allowance),
+            visit_step,
+        ))
     }
 
     /// Returns the rows of `scan` if the row cache has them, as a future for [`run_interleaved`]. Unlike
@@ -205,6 +244,7 @@ impl<S> View<S> {
         table: &TableView,
         scan: ScanOptions<'_>,
         mode: IoMode,
+        skip_allowance: Option<&Cell<usize>>,
         visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<()>,
     ) -> Result<(), ReadError> {
         let ScanOptions { lower, upper, .. } = scan;
@@ -226,6 +266,7 @@ impl<S> View<S> {
             options,
             self.operator,
             table.expiry_lsn,
+            skip_allowance,
             visit,
         )
         .await;

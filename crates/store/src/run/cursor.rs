@@ -54,6 +54,10 @@ impl<'a> RunCursor<'a> {
         Some(&self.cursor.as_ref()?.1)
     }
 
+    pub fn get_file_cursor_mut(&mut self) -> Option<&mut Cursor<'a>> {
+        Some(&mut self.cursor.as_mut()?.1)
+    }
+
     #[inline]
     pub fn advance(&mut self, options: &IteratorOptions<'_>) -> Result<(), ReadError> {
         if let Some((sstable, cursor)) = &mut self.cursor {

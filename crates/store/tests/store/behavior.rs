@@ -449,3 +449,27 @@ fn flush_ratio_follows_the_compression_of_recent_rows() {
     });
     assert!(ratios[1] < 0.6 * ratios[0].min(ratios[2]), "{ratios:?}");
 }
+
+#[test]
+fn count_passes_the_rows_of_a_run_in_steps_up_to_each_newer_entry() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    fixture.put_rows(0..3000);
+    fixture.complete_checkpoint();
+    fixture.lsn += 1;
+    for index in [5, 700, 701, 2999] {
+        fixture.write_row(TABLE, &format_key(index), None);
+    }
+    fixture.put_rows([17, 1500, 4000]);
+
+    let (view, upper) = (fixture.store.get_view(), format_key(2500));
+    for (upper, limit) in [(None, usize::MAX), (Some(&upper[..]), 5000), (None, 1234)] {
+        let scan = ScanOptions {
+            upper,
+            limit,
+            ..ScanOptions::ALL
+        };
+        let expected = scan_rows(&view, TABLE, scan, IoMode::Blocking).unwrap();
+        let step_count = check_count(&view, TABLE, scan, &expected);
+        assert!(step_count < expected.len() / 4, "step_count={step_count}");
+    }
+}

@@ -68,6 +68,26 @@ pub fn scan_rows<S>(
     Ok(rows)
 }
 
+/// Asserts that each step of a count ends at the right one of `expected`. Returns the number of steps.
+#[track_caller]
+pub fn check_count<S>(
+    view: &View<S>,
+    table: TableId,
+    scan: ScanOptions<'_>,
+    expected: &[ScannedRow],
+) -> usize {
+    let (mut total_count, mut step_count) = (0, 0);
+    let result = view.count_rows(table, scan, IoMode::Blocking, |key, value, row_count| {
+        (total_count, step_count) = (total_count + row_count, step_count + 1);
+        let (expected_key, _, expected_value) = &expected[total_count - 1];
+        assert_eq!((key, value), (&expected_key[..], &expected_value[..]));
+        ControlFlow::Continue(())
+    });
+    result.unwrap();
+    assert_eq!(total_count, expected.len());
+    step_count
+}
+
 pub fn scan_table<S>(view: &View<S>, table: TableId) -> Result<Vec<ScannedRow>, ReadError> {
     scan_rows(view, table, ScanOptions::ALL, IoMode::Blocking)
 }

@@ -13,7 +13,7 @@ use waybill_store::{
 };
 use waybill_vfs::StorageError;
 
-use crate::fixture::{Fixture, Model, scan_rows};
+use crate::fixture::{Fixture, Model, check_count, scan_rows};
 
 type StagedEntry = (u64, EntryValue<Vec<u8>>);
 
@@ -146,6 +146,9 @@ fn check_scan(view: &View<Model>, table: TableId, scan: ScanOptions<'_>) {
         expected.reverse();
     }
     let rows = read_with_fallback(|mode| scan_rows(view, table, scan, mode));
+    if !scan.is_reverse && view.get_lsn().is_multiple_of(4) {
+        check_count(view, table, scan, &rows);
+    }
     let rows = rows
         .iter()
         .map(|(key, version, value)| (key, version, value));
