@@ -128,6 +128,7 @@ impl Descriptor {
     ) -> Result<(), ReadError> {
         let file = self.get_file(mode)?;
         let offset = pages.get_offset();
+        buffer.reserve_exact(pages.get_length().saturating_sub(buffer.len()));
         buffer.resize(pages.get_length(), 0);
         if mode == IoMode::Blocking {
             return Ok(read_durable_bytes(&**file, &self.path, buffer, offset)?);

@@ -29,6 +29,7 @@ mod footer;
 mod index;
 mod key_prefix;
 mod omission;
+mod page_buffer;
 mod reader;
 mod salvage;
 mod section;

@@ -12,6 +12,7 @@ use crate::compression::are_codes_valid;
 use crate::descriptor::Descriptor;
 use crate::extent::{self, Extent};
 use crate::footer::Footer;
+use crate::page_buffer::PageBuffer;
 use crate::validation::{ValueValidator, require, validate_extent};
 use crate::{IoMode, ReadError};
 
@@ -65,7 +66,7 @@ impl ExtentReader {
     /// Reads and verifies the extent at `extent.first_page`. A caller that does not know its
     /// page count passes 1, at the cost of a second read if the header states more.
     pub fn read_extent(&self, extent: Extent, mode: IoMode) -> Result<Bytes, ReadError> {
-        let mut bytes = Vec::new();
+        let mut buffer = PageBuffer::take_spare();
         let read_pages = |bytes: &mut Vec<u8>, pages: Extent| {
             if pages.get_length() > MAX_CACHE_ONLY_BYTES
                 && (mode == IoMode::CacheOnly || !announce_large_read(pages.get_length()))
@@ -74,13 +75,17 @@ impl ExtentReader {
             }
             self.descriptor.read_pages(bytes, pages, mode)
         };
-        read_pages(&mut bytes, extent)?;
-        let stated = self.get_stated_extent(&bytes, extent.first_page)?;
+        read_pages(&mut buffer.0, extent)?;
+        let stated = self.get_stated_extent(&buffer.0, extent.first_page)?;
         if stated != extent {
-            read_pages(&mut bytes, stated)?;
+            read_pages(&mut buffer.0, stated)?;
         }
-        self.verify_checksum(&bytes, stated)?;
-        Ok(self.decode_extent(bytes.into(), extent.first_page, &mut KeyBuffer::new())?)
+        self.verify_checksum(&buffer.0, stated)?;
+        Ok(self.decode_extent(
+            buffer.into_bytes(),
+            extent.first_page,
+            &mut KeyBuffer::new(),
+        )?)
     }
 
     /// Attempts to read `pages` without waiting, only for the sake of recording or starting a miss.

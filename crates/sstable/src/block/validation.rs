@@ -7,6 +7,8 @@ use crate::MAX_KEY_BYTES;
 use crate::extent::read_u16;
 use crate::validation::{Validity, require};
 
+const SHORT_SUFFIX_BYTES: usize = 48;
+
 /// The buffer for one key.
 pub type KeyBuffer = ArrayVec<u8, MAX_KEY_BYTES>;
 
@@ -71,7 +73,14 @@ impl Block<'_> {
                     append_key_bytes(key, shared)?;
                 }
                 key.truncate(shared_length);
-                append_key_bytes(key, suffix)?;
+                // A copy of a fixed length needs neither a call nor a branch on the length.
+                let padded_suffix = self.bytes[record.get_end_offsets().0 - suffix.len()..]
+                    .first_chunk::<SHORT_SUFFIX_BYTES>()
+                    .filter(|_| suffix.len() <= SHORT_SUFFIX_BYTES);
+                match padded_suffix.map(|bytes| key.try_extend_from_slice(bytes)) {
+                    Some(Ok(())) => key.truncate(shared_length + suffix.len()),
+                    _ => append_key_bytes(key, suffix)?,
+                }
                 validate_record(&record)?;
             }
             (record_offset, value_offset) = record.get_end_offsets();
