@@ -56,6 +56,10 @@ A follower in a cgroup of 1,300 or 1,500 MiB, with `--mix recent`, 150,000 commi
 
 The last four rows include the bold one. The batches save 9 to 12%, and 40 to 60% of the rings' context switches. They add about 0.3 ms to a cold read while three or more are pending.
 
+**32 requests per ring were a mistake.** In the second run of the hour, followers refused 4 to 7% of their reads with 3 of 8 cores idle and only 15 to 24 requests in the device's queue.
+By calculation, one ring saturates at 7,000 to 10,000 cold reads/s, and 32 requests then wait for over 3 ms. That is [the limit in an overload](row-cache.md#a-shorter-queue-under-overload), so the second ring never got any.
+A ring now gets 8, and has the priority of the I/O threads: a cold request delays all later ones of its connection, so it gains nothing from yielding to them.
+
 **Wrong guesses:** that speculative reads waste much (they are 7% of all), and that wake-ups are most of the cost. The profile is flat, and half of it is the repeated lookup in 20 to 50 runs.
 
 `O_DIRECT` saves another 12 to 15%. It was not kept: it needs a second descriptor per file, and a rule for when the page cache is not worth filling. The page cache does hold the patches of the newest runs.

@@ -1,7 +1,7 @@
 //! Completes the reads and prefetches that have missed the caches.
 //!
 //! The operation moves to the thread of a ring, which loads the blocks that an attempt has missed and
-//! repeats the attempt. That thread has a lower priority, so cached requests get the cores first. A
+//! repeats the attempt. It has the priority of the I/O threads, because replies keep their order. A
 //! repetition starts from the beginning, so an operation that needs many rounds, or that has failed
 //! for another reason than a miss, belongs on a blocking thread.
 
@@ -17,10 +17,10 @@ const MAX_ROUND_COUNT: usize = 16;
 const MAX_LOADED_BYTES: usize = 128 << 10;
 /// With `MAX_LOADED_BYTES`, bounds the memory of loaded blocks.
 const MAX_OPERATION_COUNT: usize = 512;
-/// A ring gets this many requests before the next gets any, because larger batches cost less.
-const PREFERRED_REQUEST_COUNT: usize = 32;
-/// Below the I/O threads, and above compaction and the blocking threads.
-const RING_NICENESS: i32 = 5;
+/// A ring gets this many requests before the next gets any, because larger batches cost less. They
+/// must take it far less than the 3 ms to which an overload limits the pending reads. Otherwise one
+/// saturated ring keeps the overload going while the others are idle.
+const PREFERRED_REQUEST_COUNT: usize = 8;
 
 pub struct ColdReader {
     /// Empty where `io_uring` is unavailable.
@@ -31,7 +31,7 @@ pub struct ColdReader {
 impl ColdReader {
     pub fn start(io_thread_count: usize) -> Self {
         let rings = (0..io_thread_count)
-            .map(|_| ReadRing::start(|| ThreadClass::Background(RING_NICENESS).apply()))
+            .map(|_| ReadRing::start(|| ThreadClass::Foreground.apply()))
             .collect::<io::Result<_>>()
             .inspect_err(|error| {
                 tracing::warn!(%error, "io_uring is unavailable; cold reads use blocking threads");
