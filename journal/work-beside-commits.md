@@ -38,3 +38,19 @@ A build now has four steps in flight, each of which starts where the last has en
 Sweeps keep both limits: the position of a sweep depends on its result.
 
 With eight steps in flight and the pause, the ledger at 40,000 commits/s with two indexes passed both windows at a p99 of 9.1 ms, and the third index took 9.4 s, including its wait for the import (quiet, k = 1, one run).
+
+## Against PostgreSQL
+
+The load of `benchmarks/peers/indexes.py` without its questions, on a machine with two to three runnable threads per core, both systems on tmpfs with syncs of 0.3 ms. PostgreSQL ran once, and Waybill twice with this code. **All three targets are missed.**
+
+| | Waybill | PostgreSQL | Ratio | Target |
+|---|--:|--:|--:|--:|
+| Scans per second, 300 connections with one in flight | 73,600; 76,900 | 23,800 | 3.2 | 5 |
+| Import beside them, s | 20.3; 13.6 | 16.6 | 0.8 to 1.2 | 2 |
+| Four builds, s | 5.9; 5.2 (before: 6.8, with eight steps and the pause) | 2.4 | 0.4 | |
+
+- **The import is paced, not slow.** Its staging thread was 16% busy, and 20 s is what the pacer's floor of 16 MB/s gives for its parts with their entries. Without scans and indexes, a million rows take 1.5 to 2.6 s.
+  On a noisy machine more than one sample in eight exceeds the target whatever the import does, so the rate never leaves the floor. Learning the target anew while the rate is at the floor would cure that, but it could
+  also let an import fail a window of the ledger load after a stall of the disk. That needs a quiet machine to judge, and is not built.
+- **A build waits.** Its thread and the sequencer were each under half busy. The rest is the latency of the steps, and the client's polls. PostgreSQL scans in parallel, and sorts.
+- The scans come from ten Python processes, which may limit Waybill. That was not checked.
