@@ -27,7 +27,11 @@ A follower on a disk that was over half full could never re-seed: it checked the
 The node file changes first, so a crash leaves an empty node, whose next seed removes the remaining files.
 
 The simulation's full disks never met a truncated log: no removal in 200 seeds. Its new fault stops a follower until the primary has truncated, and then shrinks its disk.
-With its weight raised thirtyfold, 2,400 seeds of three modes passed, with 77 removals. The first failure was in the simulation itself, whose check after a crash expected a log. `seed_alternatives` in the replication tests fails without the wait for the mark, and without the removal after a crash.
+That reached 77 removals in 2,400 seeds of three modes, so it became the mode `small-disks`, with one removal in two seeds. The first failure was in the simulation itself, whose check after a crash expected a log. `seed_alternatives` in the replication tests fails without the wait for the mark, and without the removal after a crash.
+
+**Seed 9400891 of that mode found a real gap.** After the removal, the node took its seed from a relay that was behind, and so had an older log than before, in the same process.
+The rules for old disks apply only to a restarted process. It could have voted with an outdated membership, or served older rows. It now does neither until it has its former last frame, and the simulation checks that.
+Refusing such a seed would be simpler, but an idle relay may take no newer checkpoint.
 
 ## The spool
 

@@ -22,6 +22,7 @@ impl NodeState {
         let is_halted_primary = shared.get_tracker().is_some() && shared.get_halt().is_some();
         let can_vote = !(is_halted_primary
             || shared.has_unapplied_seed()
+            || shared.lacks_discarded_frames()
             || shared.get_phase() == Phase::Recovering);
         let database = shared.get_database().map(|database| &**database);
         let voting_database = database.filter(|_| can_vote);

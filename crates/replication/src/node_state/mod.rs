@@ -210,8 +210,9 @@ impl NodeState {
         let lag = self.get_lag(now);
         let shared = self.get_shared();
         let is_trusted = self.options.trust_copied_directory && !shared.is_resuming();
-        lag <= now.saturating_sub(self.opened_at)
-            || (is_trusted && shared.has_applied_recovered_log())
+        !shared.lacks_discarded_frames()
+            && (lag <= now.saturating_sub(self.opened_at)
+                || (is_trusted && shared.has_applied_recovered_log()))
     }
 
     /// Sets for whom the node waits, and what the operator can do.
@@ -363,7 +364,7 @@ impl NodeState {
     /// Makes this follower an empty one. It keeps its node id and its term, and cannot vote until a seed.
     pub(crate) fn discard_database(&self) -> Result<(), StorageError> {
         self.update_record(|record| record.contents = Contents::Empty)?;
-        self.update_shared(Shared::stop_reads);
+        self.update_shared(Shared::record_discard);
         self.close_database();
         directory::remove_database_directories(&*self.file_system, &self.options.data_directory)
     }

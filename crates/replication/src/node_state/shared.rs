@@ -45,6 +45,8 @@ pub(crate) struct Shared {
     vote: Option<((u64, ProcessId), Duration)>,
     /// Whether a seed holds frames that the log lacks, so that the node cannot vote.
     has_unapplied_seed: bool,
+    /// The last frame of a database that this process has removed for a seed, which may be older.
+    discarded_lsn: Lsn,
     is_stopping: bool,
     /// Until when a primary that has resigned lets the other voters stand for election first.
     declines_role_until: Duration,
@@ -142,6 +144,7 @@ impl Shared {
             led_term: None,
             vote: None,
             has_unapplied_seed: false,
+            discarded_lsn: 0,
             is_stopping: false,
             declines_role_until: Duration::ZERO,
             abstains_until: Duration::ZERO,
@@ -428,6 +431,14 @@ impl Shared {
         self.has_unapplied_seed = has_unapplied_seed;
     }
 
+    /// Records that the database is about to be removed.
+    pub fn record_discard(&mut self) {
+        let lsn =
+            (self.database.as_ref()).map_or(0, |database| database.get_appended_position().lsn);
+        self.discarded_lsn = self.discarded_lsn.max(lsn);
+        self.stop_reads();
+    }
+
     /// Ends a seed, whether it has succeeded or not.
     pub fn end_seed(&mut self, is_readable: bool) {
         self.phase = Phase::CatchingUp { is_readable };
@@ -526,6 +537,12 @@ impl Shared {
 
     pub fn has_unapplied_seed(&self) -> bool {
         self.has_unapplied_seed
+    }
+
+    /// Returns whether this process has held frames that it now lacks. The other nodes allow for an
+    /// old disk only after a restart, so it must neither vote nor serve.
+    pub fn lacks_discarded_frames(&self) -> bool {
+        self.get_applied_lsn() < self.discarded_lsn
     }
 
     pub fn has_joined_primary(&self) -> bool {

@@ -17,6 +17,7 @@ impl Receiver {
         let applied_lsn = database.get_applied_lsn();
         let reached = self.catch_up_target.take_if(|(lsn, _)| *lsn <= applied_lsn);
         if self.caught_up_at.is_none()
+            && !self.node.get_shared().lacks_discarded_frames()
             && reached.is_some_and(|(_, received_at)| now <= received_at + CATCH_UP_THRESHOLD)
         {
             (self.caught_up_at, self.next_report_at) = (Some(now), now);

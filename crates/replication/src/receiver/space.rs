@@ -4,6 +4,9 @@
 //! - The offered checkpoint is later, and was committed by a synchronous quorum. That quorum did
 //!   not include this node, whose log ends earlier. So each later election meets one of its nodes.
 //! - A quorum has answered the primary since the offer, while this node has answered nothing.
+//!
+//! The seed may then come from a relay that is behind, so the process neither votes nor serves until
+//! it has its former frames again.
 
 use std::io::ErrorKind::StorageFull;
 use std::sync::Arc;

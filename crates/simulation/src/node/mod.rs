@@ -80,6 +80,8 @@ pub(crate) struct Machine {
     exit_time: Option<Duration>,
     /// Whether the disk was full during this process. A job can report its error much later.
     has_seen_full_disk: bool,
+    /// The durable LSN of a database that the process has removed, until it can vote again.
+    discarded_lsn: u64,
     running: Option<(Process, Observer)>,
     /// When the last process has started.
     process_start_time: Duration,
@@ -110,6 +112,7 @@ impl Machine {
             disk_slowdown: Slowdown::default(),
             exit_time: None,
             has_seen_full_disk: false,
+            discarded_lsn: 0,
             running: None,
             process_start_time: Duration::ZERO,
             crash_point: None,
@@ -239,11 +242,11 @@ impl Machine {
             .counters
             .add("re-seeds completed before a crash", reseed_count);
         world.network.stop_listening(index);
-        self.exit_time = None;
-        // A follower removes its database for a seed that does not fit beside it.
+        (self.exit_time, self.discarded_lsn) = (None, 0);
         let read_id = || read_database_id(&self.disk.to_shared(), Path::new(DATA_DIRECTORY));
+        // A follower removes its database for a seed that does not fit beside it.
         if self.has_seen_full_disk && matches!(read_id(), Err(NodeError::NotInitialized(_))) {
-            self.progress = Progress::default();
+            self.progress = self.progress.forget_disk();
         }
         (self.running, self.crash_point, self.has_seen_full_disk) = (None, None, false);
         if has_own_log
@@ -339,6 +342,27 @@ impl Machine {
         while !self.has_reached_crash_point() {
             let (process, observer) = self.running.as_mut().expect("the process has taken a step");
             let node = &process.driver.node;
+            if self.has_seen_full_disk
+                && self.progress.durable_lsn > 0
+                && node.describe_member(process.driver.get_time()).is_empty
+            {
+                self.discarded_lsn = self.progress.durable_lsn;
+                self.progress = self.progress.forget_disk();
+            }
+            if self.discarded_lsn > 0 {
+                let log = node.describe_member(process.driver.get_time()).log;
+                let is_serving = node.get_readable().is_ok() && !world.settings.allows_stale_reads;
+                ensure!(
+                    log.map_or(!is_serving, |log| log.lsn >= self.discarded_lsn),
+                    Durability,
+                    "node {} votes or serves with {log:?}, after it has removed LSN {}",
+                    self.index,
+                    self.discarded_lsn
+                );
+                if log.is_some() {
+                    self.discarded_lsn = 0;
+                }
+            }
             if self.must_refuse_service {
                 ensure!(
                     node.get_readable().is_err(),
