@@ -21,6 +21,8 @@ pub(crate) enum RouteAction {
 pub(crate) struct LinkRoute {
     /// The first node. The link returns to it, so that a node which recovers gets its share again.
     initial_address: String,
+    /// The first primary, which has no readers of its own. It takes those of its successor.
+    substitute_address: String,
     pub endpoint: Endpoint,
     backoff: Backoff,
     /// From the end of the last connection to the next attempt; `None` while there is a connection.
@@ -28,8 +30,9 @@ pub(crate) struct LinkRoute {
 }
 
 impl LinkRoute {
-    pub fn new(endpoint: Endpoint) -> Self {
+    pub fn new(endpoint: Endpoint, substitute_address: String) -> Self {
         Self {
+            substitute_address,
             initial_address: endpoint.address.clone(),
             endpoint,
             backoff: Backoff::new(),
@@ -53,7 +56,8 @@ impl LinkRoute {
         now: Instant,
     ) -> RouteAction {
         let find_route = |address: &str| routes.iter().find(|route| route.address == address);
-        let initial: Option<&Endpoint> = find_route(&self.initial_address);
+        let initial: Option<&Endpoint> =
+            find_route(&self.initial_address).or_else(|| find_route(&self.substitute_address));
         let target: &Endpoint = initial
             .or_else(|| find_route(&self.endpoint.address))
             .or_else(|| routes.choose(&mut rand::rng()))
@@ -91,7 +95,7 @@ mod tests {
     #[test]
     fn leaves_an_unrouted_node_after_a_timeout_and_returns_when_it_is_routed_again() {
         let (endpoints, now) = (create_endpoints(), Instant::now());
-        let mut route = LinkRoute::new(endpoints[0].clone());
+        let mut route = LinkRoute::new(endpoints[0].clone(), String::new());
         assert_eq!(route.choose_action(&endpoints, true, now), Keep);
         assert_eq!(route.choose_action(&endpoints[1..], false, now), Keep);
         assert_eq!(route.choose_action(&endpoints[1..], true, now), Abandon);
@@ -103,9 +107,25 @@ mod tests {
     }
 
     #[test]
+    fn moves_to_the_former_primary_once_that_is_routed_in_place_of_its_node() {
+        let ([other, former_primary], now) = (create_endpoints(), Instant::now());
+        let successor = Endpoint {
+            address: "successor:1".to_owned(),
+            ..other.clone()
+        };
+        let mut route = LinkRoute::new(successor, former_primary.address.clone());
+        route.record_disconnect(now);
+        let routes = [other, former_primary];
+        assert_eq!(route.choose_action(&routes[..1], false, now), Connect);
+        assert_eq!(route.choose_action(&routes, false, now), Connect);
+        assert_eq!(route.endpoint.address, "second:1");
+        assert_eq!(route.choose_action(&routes, false, now), Keep);
+    }
+
+    #[test]
     fn backs_off_from_a_node_that_refuses_connections() {
         let (mut endpoints, start) = (create_endpoints(), Instant::now());
-        let mut route = LinkRoute::new(endpoints[0].clone());
+        let mut route = LinkRoute::new(endpoints[0].clone(), String::new());
         route.record_disconnect(start);
         let later = start + Duration::from_secs(1);
         assert_eq!(route.choose_action(&endpoints[..1], true, later), Keep);

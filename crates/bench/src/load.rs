@@ -292,6 +292,7 @@ impl Load {
                 sockets,
                 connectors: shape.connectors.into(),
                 routes: routes.clone(),
+                primary_address: shape.topology.primary.clone(),
                 reply_timeout: shape.reply_timeout,
                 depth: shape.depth,
                 connection_skew: shape.options.connection_skew,
