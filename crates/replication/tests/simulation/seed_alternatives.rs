@@ -47,7 +47,16 @@ fn overwrite_rows(cluster: &mut Cluster) {
 
 /// Returns three voters, of which a stopped one lacks log that is truncated, and that log.
 fn create_cluster_with_outdated_voter(sync_follower_count: usize) -> (Cluster, Vec<FrameBatch>) {
+    create_cluster_with_outdated_voter_and(sync_follower_count, |_| {})
+}
+
+/// As [`create_cluster_with_outdated_voter`], and calls `prepare` before the first rows are written.
+fn create_cluster_with_outdated_voter_and(
+    sync_follower_count: usize,
+    prepare: impl FnOnce(&mut Cluster),
+) -> (Cluster, Vec<FrameBatch>) {
     let mut cluster = create_cluster(2, sync_follower_count);
+    prepare(&mut cluster);
     overwrite_rows(&mut cluster);
     cluster.wait_for_convergence(FOLLOWER);
     cluster.take_checkpoint(FOLLOWER);
@@ -169,4 +178,33 @@ fn re_seed_keeps_a_database_unless_a_quorum_without_it_is_running() {
                 .contains("the checkpoint needs")
         );
     }
+}
+
+#[test]
+fn follower_that_has_removed_its_database_does_not_vote_with_an_older_seed() {
+    let (mut cluster, _) = create_cluster_with_outdated_voter_and(1, |cluster| {
+        let relay = cluster.add_follower(PRIMARY);
+        cluster.machines[relay].link.is_silent = true;
+    });
+    start_without_room(&mut cluster);
+    let former_lsn = cluster.get_database(FOLLOWER).get_applied_lsn();
+    cluster.wait_until(|cluster| cluster.describe_member(FOLLOWER).is_empty);
+    let set_addresses = |cluster: &mut Cluster, addresses: [&str; 2]| {
+        for (index, address) in [PRIMARY, 3].into_iter().zip(addresses) {
+            cluster.machines[index].options.advertise_address = address.to_owned();
+        }
+    };
+    set_addresses(&mut cluster, ["3", "0"]);
+    cluster.wait_for_state(FOLLOWER, State::Reseeding);
+    cluster.wait_for_state(FOLLOWER, State::CatchingUp);
+    cluster.run_for(Duration::from_millis(100));
+    let state = cluster.describe_member(FOLLOWER);
+    assert!(!state.is_empty && state.applied_lsn < former_lsn);
+    assert_eq!((state.log, state.is_serving), (None, false));
+
+    set_addresses(&mut cluster, ["0", "3"]);
+    cluster.machines[3].link.is_silent = false;
+    cluster.machines[FOLLOWER].disk.set_capacity(None);
+    cluster.wait_for_convergence(FOLLOWER);
+    assert!(cluster.describe_member(FOLLOWER).log.is_some());
 }
