@@ -12,9 +12,11 @@ use crate::{Database, DiskLevel, Epoch, Milestone, Stage};
 
 /// The input of the write stage.
 pub(super) struct AppendQueue {
-    batches: Vec<FrameBatch>,
+    pub batches: Vec<FrameBatch>,
+    pub packed_count: usize,
+    pub begun_at: std::time::Duration,
     /// The length of the prefix of `batches` that the apply stage may already take.
-    offered_count: usize,
+    pub offered_count: usize,
     /// The last frame ever appended.
     pub position: LogPosition,
     /// The LSNs that readers wait for.
@@ -26,6 +28,8 @@ impl AppendQueue {
         Self {
             batches: Vec::new(),
             offered_count: 0,
+            packed_count: 0,
+            begun_at: Default::default(),
             position,
             awaited_lsns: BTreeSet::new(),
         }

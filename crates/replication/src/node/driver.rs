@@ -58,7 +58,9 @@ impl Driver {
                 return Some(error);
             }
             // On a voter, each commit passes this thread twice.
-            ThreadClass::Pipeline.apply();
+            if waybill_vfs::get_switch!("CLASS", 1) > 0 {
+                ThreadClass::Pipeline.apply();
+            }
             tokio::select! {
                 error = self.run_supervisor() => Some(error),
                 () = self.wait_for_shutdown(shutdown_request) => None,
