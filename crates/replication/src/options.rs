@@ -88,7 +88,7 @@ impl Default for ReplicationTimings {
     fn default() -> Self {
         Self {
             send_interval: Duration::from_millis(2),
-            standby_send_interval: Duration::from_millis(waybill_vfs::get_switch!("STANDBY", 4)),
+            standby_send_interval: Duration::from_millis(4),
             heartbeat_interval: Duration::from_millis(50),
             reconnect_interval: Duration::from_millis(50),
             fallback_delay: Duration::from_millis(200),

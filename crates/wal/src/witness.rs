@@ -222,11 +222,6 @@ impl WitnessWriter {
         }
     }
 
-    /// Returns whether a record is in flight.
-    pub fn has_records_in_flight(&self) -> bool {
-        self.in_flight.get_count() > 0
-    }
-
     /// Returns whether a record can begin before any record in flight has finished.
     pub fn can_begin_record(&self) -> bool {
         self.in_flight.get_count() < MAX_WRITES_IN_FLIGHT

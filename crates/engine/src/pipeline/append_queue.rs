@@ -12,11 +12,9 @@ use crate::{Database, DiskLevel, Epoch, Milestone, Stage};
 
 /// The input of the write stage.
 pub(super) struct AppendQueue {
-    pub batches: Vec<FrameBatch>,
-    pub packed_count: usize,
-    pub begun_at: std::time::Duration,
+    batches: Vec<FrameBatch>,
     /// The length of the prefix of `batches` that the apply stage may already take.
-    pub offered_count: usize,
+    offered_count: usize,
     /// The last frame ever appended.
     pub position: LogPosition,
     /// The LSNs that readers wait for.
@@ -28,8 +26,6 @@ impl AppendQueue {
         Self {
             batches: Vec::new(),
             offered_count: 0,
-            packed_count: 0,
-            begun_at: Default::default(),
             position,
             awaited_lsns: BTreeSet::new(),
         }

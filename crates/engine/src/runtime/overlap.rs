@@ -44,11 +44,7 @@ impl OverlapPolicy {
     pub fn get_group_interval(&self) -> Option<Duration> {
         // `serial_time` can be from a slowdown that has ended.
         let interval = self.serial_time.min(self.latest_time) / MAX_WRITES_IN_FLIGHT as u32;
-        match waybill_vfs::get_switch!("OVERLAP", 1) {
-            0 => None,
-            1 => self.is_overlapping.then_some(interval),
-            us => Some(Duration::from_micros(us)),
-        }
+        self.is_overlapping.then_some(interval)
     }
 
     /// Records how long a group that a reply waits for took to write and sync. Returns whether a
@@ -78,10 +74,6 @@ impl OverlapPolicy {
         });
         self.is_overlapping = self.is_disk_slow && is_overlap_better != is_probe;
         self.is_overlapping
-            || (self.window_count % 16 == 1
-                && (waybill_vfs::get_switch!("OVERLAP", 1) > 1
-                    || waybill_vfs::get_switch!("CARRY", 0) + waybill_vfs::get_switch!("STALL", 0)
-                        > 0))
     }
 }
 

@@ -21,11 +21,7 @@ pub const FOLLOWER_GROUP_INTERVAL: Duration = Duration::from_millis(20);
 /// Returns by how many bytes of log the replies may precede replay, which reads on the primary then
 /// wait for. A store `pressure` at which the sequencer slows down may soon stop replay.
 pub fn get_max_reply_lead_bytes(pressure: f64) -> u64 {
-    if pressure < 0.5 {
-        waybill_vfs::get_switch!("REPLY", 1) << 20
-    } else {
-        0
-    }
+    if pressure < 0.5 { 1 << 20 } else { 0 }
 }
 
 /// Returns the pause after a sequencer step that logged `appended_bytes`. From a store `pressure`
@@ -44,12 +40,7 @@ pub fn get_sequencer_delay(
     if has_backlog {
         delay
     } else {
-        delay.max(
-            group_interval.unwrap_or(Duration::from_micros(waybill_vfs::get_switch!(
-                "POLL",
-                SEQUENCER_POLL_INTERVAL.as_micros() as u64
-            ))),
-        )
+        delay.max(group_interval.unwrap_or(SEQUENCER_POLL_INTERVAL))
     }
 }
 

@@ -58,9 +58,7 @@ impl Driver {
                 return Some(error);
             }
             // On a voter, each commit passes this thread twice.
-            if waybill_vfs::get_switch!("CLASS", 1) > 0 {
-                ThreadClass::Pipeline.apply();
-            }
+            ThreadClass::Pipeline.apply();
             tokio::select! {
                 error = self.run_supervisor() => Some(error),
                 () = self.wait_for_shutdown(shutdown_request) => None,

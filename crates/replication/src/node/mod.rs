@@ -61,11 +61,7 @@ impl Node {
         let sender_runtime = Builder::new_multi_thread()
             .worker_threads(SENDER_THREAD_COUNT)
             .thread_name("log-sender")
-            .on_thread_start(|| {
-                if waybill_vfs::get_switch!("CLASS", 1) > 0 {
-                    ThreadClass::Pipeline.apply()
-                }
-            })
+            .on_thread_start(|| ThreadClass::Pipeline.apply())
             .enable_all()
             .build()?;
         let supervisor_runtime = Builder::new_current_thread()
