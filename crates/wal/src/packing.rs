@@ -25,6 +25,13 @@ impl Default for Packer {
 }
 
 impl Packer {
+    /// Joins consecutive `batches`, and packs all of their frames.
+    pub fn join_and_pack(&mut self, batches: Vec<FrameBatch>) -> FrameBatch {
+        let mut batch = FrameBatch::concatenate(batches);
+        self.pack_batch(&mut batch, 0, usize::MAX);
+        batch
+    }
+
     /// Packs each run of plain frames in `batch` that has at least `min_bytes`, and stops once
     /// `budget_bytes` of frames are compressed. Returns the rest of that budget.
     pub fn pack_batch(

@@ -24,7 +24,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 use waybill_vfs::StorageError;
-use waybill_wal::{Log, LogPosition, OpenedLog};
+use waybill_wal::{Log, LogPosition, OpenedLog, Packer};
 
 use self::append_queue::AppendQueue;
 use self::apply::Applier;
@@ -46,6 +46,7 @@ use crate::{Database, DatabaseOptions};
 pub(crate) struct Pipeline {
     /// `None` unless this node is the primary.
     pub sequencer: Mutex<Option<Sequencer>>,
+    packer: Mutex<Packer>,
     writers: LogWriters,
     pub applier: Mutex<Applier>,
     replayed: Mutex<ReplayedSteps>,
@@ -83,6 +84,7 @@ impl Pipeline {
         Self {
             sequencer: Mutex::default(),
             appended: Mutex::new(AppendQueue::new(log.report.last)),
+            packer: Mutex::default(),
             writers: LogWriters::new(log.writer, log.witness),
             import_stager: replayer.get_import_stager().clone(),
             applier: Mutex::new(Applier::new(replayer)),

@@ -8,6 +8,11 @@ pub const MAX_INLINE_BYTES: u64 = 1536;
 /// The replay of a group this large starts before its write. That of a smaller one starts after it,
 /// and ends within the write of the witness.
 pub const MIN_EARLY_REPLAY_BYTES: usize = 16 << 10;
+/// The sequencer packs waiting frames once they fill this many plain groups, which is 32 KiB by
+/// default. That takes about as long as the poll interval, which it replaces.
+pub const MIN_PACKING_STEP_GROUP_COUNT: usize = 8;
+/// Bounds the time for which packing delays the next step of the sequencer.
+pub const MAX_PACKING_STEP_BYTES: usize = 64 << 10;
 /// While a group is being written, the sequencer polls at this interval. Being woken by every
 /// submission would cost the connections more than the sequencing does.
 const SEQUENCER_POLL_INTERVAL: Duration = Duration::from_micros(100);
