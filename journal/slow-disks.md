@@ -42,7 +42,7 @@ been made eight times rarer, which was not measured. Overlap costs CPU time: abo
   The fault file system now fails the concurrent syncs of a file together.
 - A new segment begins only when no group is in flight.
 
-The simulation runs one write at a time. `wal/tests/log/overlap.rs` finishes writes in random orders, with a power loss at a random step.
+The simulation begins and finishes further groups and witnesses inside the I/O of an earlier one. `wal/tests/log/overlap.rs` finishes writes in random orders, with a power loss at a random step.
 
 ## A trace
 

@@ -80,6 +80,9 @@ fn random_faults_violate_no_check() {
         "crashes before recovery ends",
         "crashes during a seed",
         "crashes during initialization",
+        "overlapping groups",
+        "overlapping witnesses",
+        "steps with replies before replay",
         "disk bit flips that halt recovery",
         "epochs that abort a chain",
         "re-seeds completed before a crash",
@@ -155,6 +158,7 @@ fn failovers_violate_no_check() {
         "partitions of the primary",
         "primaries destroyed",
         "slow primaries replaced",
+        "unwitnessed frames damaged",
     ];
     check_seeds(0..200, Settings::from_seed_with_failover, &expected_events);
 }

@@ -1,8 +1,8 @@
 //! Runs other stages of a node in the middle of a step, before one of its I/O operations.
 //!
 //! Whole steps would never overlap, whereas threads do: a checkpoint begins during a flush, two
-//! compactions share a table, and a segment is recycled under a reader. The nested step runs on the
-//! same thread, so it must not need a lock that the preempted step holds.
+//! compactions share a table, a segment is recycled under a reader, and a group or a witness is synced
+//! before an earlier one. The nested step runs on the same thread, so it must not need a lock that the preempted step holds.
 
 use std::any::Any;
 use std::path::Path;
@@ -25,10 +25,13 @@ const MAX_NESTED_STEP_COUNT: usize = 12;
 /// The state of a step that can be preempted.
 struct Preemption {
     node: Weak<NodeState>,
+    task: Task,
     stages: Vec<Stage>,
     random: SmallRng,
     /// The results of the nested steps that did work or failed.
     results: Vec<Result<(), StepError>>,
+    /// How many of those are of the stage that was preempted.
+    overlap_count: u64,
 }
 
 /// Connects a process with its file system.
@@ -58,9 +61,17 @@ impl Preemptor {
             true => &[Stage::Witness],
             false => &[Stage::Publish, Stage::Maintain],
         };
+        // Among all stages, those that begin another group would rarely follow each other.
+        let targets_overlap =
+            matches!(task, Task::Stage(Stage::Write | Stage::Witness)) && random.random();
         let can_nest = |&stage: &Stage| {
-            let is_reentrant = matches!(stage, Stage::Flush | Stage::Compact);
+            let is_reentrant = matches!(
+                stage,
+                Stage::Write | Stage::Witness | Stage::Flush | Stage::Compact
+            );
             !excluded.contains(&stage)
+                && (!targets_overlap
+                    || matches!(stage, Stage::Sequence | Stage::Write | Stage::Witness))
                 && (has_indexes || stage != Stage::MaintainIndexes)
                 && (is_reentrant || task != Task::Stage(stage))
         };
@@ -69,15 +80,20 @@ impl Preemptor {
             stages: Stage::ALL.into_iter().filter(can_nest).collect(),
             random: SmallRng::from_rng(random),
             results: Vec::new(),
+            task,
+            overlap_count: 0,
         });
     }
 
-    /// Returns the results of the nested steps that did work or failed.
-    pub fn disable(&self) -> Vec<Result<(), StepError>> {
+    /// Returns the results of the nested steps that did work or failed, and how many of them have
+    /// overlapped a step of their own stage.
+    pub fn disable(&self) -> (Vec<Result<(), StepError>>, u64) {
         self.0
             .lock()
             .take()
-            .map_or_else(Vec::new, |preemption| preemption.results)
+            .map_or_else(Default::default, |preemption| {
+                (preemption.results, preemption.overlap_count)
+            })
     }
 
     fn run_nested_steps(&self, may_hold_manifest_lock: bool) {
@@ -87,23 +103,33 @@ impl Preemptor {
         };
         let Preemption {
             node,
+            task,
             stages,
             random,
             results,
+            overlap_count,
         } = &mut preemption;
         if let Some(node) = node.upgrade().filter(|_| random.random_ratio(1, 4)) {
             // The file check repeats a failed access under that lock.
-            let holds_truncation_lock = (node.get_database())
+            let database = node.get_database();
+            let holds_truncation_lock = (database.as_ref())
                 .is_some_and(|database| database.get_log().is_truncation_locked());
             for _ in 0..random.random_range(1..=MAX_NESTED_STEP_COUNT) {
                 let stage = *stages.choose(random).expect("some stage can always nest");
                 let needs_held_lock = match stage {
                     Stage::Flush | Stage::Compact => may_hold_manifest_lock,
                     Stage::Maintain => holds_truncation_lock,
-                    _ => false,
+                    _ => {
+                        (database.as_ref()).is_some_and(|database| database.is_writer_locked(stage))
+                    }
                 };
                 if !needs_held_lock {
                     let result = run_stage(&node, stage);
+                    if *task == Task::Stage(stage)
+                        && result.as_ref().is_ok_and(|result| result.has_worked)
+                    {
+                        *overlap_count += 1;
+                    }
                     results.extend(
                         result
                             .map(|result| result.has_worked.then_some(()))

@@ -139,7 +139,8 @@ impl Process {
         // Likewise, a nested step could acknowledge a frame that this one commits, and then crash.
         let may_commit =
             world.settings.has_failover && matches!(task, Task::Supervisor | Task::Senders);
-        if world.choose_one_in(4)
+        let is_log_write = matches!(task, Task::Stage(Stage::Write | Stage::Witness));
+        if world.choose_one_in(if is_log_write { 2 } else { 4 })
             && self.driver.is_recovered()
             && !may_commit
             && disk_latency.is_zero()
@@ -171,7 +172,15 @@ impl Process {
         if task.writes_to_disk() && matches!(result, Ok(true)) {
             self.disk_busy_until = now + disk_latency;
         }
-        let mut results = self.preemptor.disable();
+        let (mut results, overlap_count) = self.preemptor.disable();
+        let overlap_name = match task {
+            Task::Stage(Stage::Write) => "overlapping groups",
+            Task::Stage(Stage::Witness) => "overlapping witnesses",
+            _ => "overlapping flushes and compactions",
+        };
+        if overlap_count > 0 {
+            world.report.counters.add(overlap_name, overlap_count);
+        }
         if !results.is_empty() {
             world.record_event(
                 "steps preempted",
