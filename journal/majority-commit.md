@@ -90,3 +90,58 @@ With its own disk at 300,000 commits/s, one run each: 6.67 / 13.7 before, 5.75 /
 So racing voters cut no tail that we could measure, but those two voters had steady syncs on tmpfs. There the largest stage is the reply, in the primary's I/O threads: 1.0 ms, and 5 to 7 in the slowest 1%.
 
 The review had seen 4 to 5 ms between the primary's sync and a voter's receipt in the tail. That interval held the witness, and it is now 0.9 to 1.3 ms with the way back.
+
+## Packing while a group waits
+
+The primary compressed each group before its write, up to 128 KiB, and the voter the rest before its own. At 300,000 commits/s that was a quarter of the primary's `sync` stage, and it lengthens the wait for the previous group too.
+
+A thread that packs the waiting frames gained 0.3 ms in those two stages, for 0.7 to 1.4 µs more CPU time per commit. Own disk, 300,000 commits/s, runs of 6 s on a 32-core VM, p50 / p99 in ms:
+
+| | Steal time of 4 to 5% | Steal time of 0.1% or less | `previous_group` + `sync` there |
+|---|---|---|---|
+| No packing ahead | 6.59 / 15.9 | 4.70 / 8.7 | 0.44 + 0.82 |
+| A thread, from 16 KiB on | 5.97 / 10.4 | 4.57 / 8.6 | 0.35 + 0.62 |
+| A thread, from 32 KiB on | 5.69 / 10.0 | 4.47 / 9.1 | 0.37 + 0.65 |
+
+**The sequencer does it instead.** It slept for 100 µs between its steps, which is about the time to pack 32 KiB, so this needs no stage, thread or wake-up. It packs nothing while it has a backlog.
+This form was measured only on a VM with other jobs, with all nodes on tmpfs and syncs of 0.3 ms. Three alternating runs of 4 s at 300,000 commits/s:
+
+| | p50, ms | p99, ms | `previous_group` + `sync` | Peak, thousand commits/s |
+|---|---|---|---|---|
+| No packing ahead | 5.41, 6.00, 11.4 | 15, 23, 39 | 1.36, 1.45, 2.08 | 387, 375 |
+| **In the sequencer** | 4.38, 5.28, 7.86 | 12, 25, 19 | 0.93, 1.22, 1.51 | 378, 375 |
+| A thread | 4.03, 14.2, 9.23 | 35, 61, 57 | 0.85, 1.15, 1.22 | |
+
+## What gained too little
+
+The commit "Add switches that measure the commit path" has all of these, and the next one reverts it. One machine, runs of 6 s without an import. The runs at 150,000 commits/s are those with a steal time of at most 0.5%;
+another run of each had 4 to 11%, and a p50 of 6 to 8 ms whatever the variant.
+
+| Variant | 100,000/s: p50 / p99, ms | 150,000/s | Remark |
+|---|---|---|---|
+| None of them | 3.38 / 7.1 | 5.84 / 11.4 at 3.7% steal | |
+| Never more than one group in flight | 3.57 / 7.9; 3.31 / 7.3 | 4.44 / 8.6 | The reference on this disk. Overlap stays for [slow disks](slow-disks.md) |
+| A group every 250 µs, up to four in flight | 3.55 / 6.9; 3.61 / 7.1 | | `previous_group` falls from 0.4 to 0.09, and the other stages take it all back. 4 µs more CPU time |
+| Another group only after 1.5 ms | | 4.99 / 8.7 | |
+| The voter's write thread also writes the witness, and another takes the next group | 3.40 / 7.5; 3.32 / 7.6 | 4.28 / 8.3 | `voter_witness` falls by 0.06 to 0.08. Not worth a second threading mode |
+| One thread writes each group and its witness, on both nodes | | 5.04 / 9.5 | A quarter fewer device requests, and 2.7 µs less CPU time |
+| At least 1.2 ms between groups | | 4.68 / 9.0 | The same savings |
+| The primary pauses 0.7 ms between witnesses | 3.48 / 7.4 | | |
+| No packing on the primary and the voters | 3.96 / 8.7 | | A third more bytes on the disk |
+| The sequencer never pauses | | 4.21 / 9.1 | `queue` falls by 0.1, but each submission can wake it |
+
+**Wrong guess:** we took the disk for a saturated queue, in which fewer groups would shorten every sync. With a quarter fewer requests, a voter's sync still took 0.6 ms, against 0.13 in a tight loop on the idle disk.
+We infer that most of it is waking halted virtual CPUs, twice per request. For the same reason the witness costs as much as the log: the number of requests counts, and not their length. It had seemed to cost more because
+its stage includes a hand-off between threads.
+
+Two older mechanisms also got an off switch. Carrying a lone commit through on one thread saves 0.19 ms of 1.04 at 200 commits/s with k = 0, and nothing back to back or with k = 1, so it stays.
+The threshold for starting the replay of a group before its write had only a run with 7% steal time, and remains unmeasured.
+
+With k = 0 at 150,000 commits/s, p50 / p99 was 2.49 / 5.4 ms without the early replies and the time slices, and 2.43 / 4.9 with them.
+With its own disk and the packing thread, sending every group to both voters gave 4.25 / 8.3 against 4.57 / 8.6, the opposite of the first series. So the standby interval may cost up to 0.3 ms where no disk is shared.
+
+## What is left
+
+A typical commit at 150,000/s on one machine takes 4 ms: 2.0 in its three syncs, 0.5 behind the previous group, 0.7 between the nodes and their threads, and the rest in the I/O threads and the sequencer.
+The breakdown's limit of 1.6 ms is missed. Polling instead of sleeping would remove much of the difference, at the price of several busy cores per node; the review measured 0.5 ms for CPUs that never halt, and almost no change in p99.
+At 300,000/s the slowest 1% wait mostly for the sequencer, which is then near its limit whenever the CPUs are contended.
