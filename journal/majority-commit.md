@@ -72,6 +72,7 @@ Both voters synced every group twice, and on one disk their requests delay each 
 | **A voter that the last commit did not need gets frames every 4 ms** | Chosen. It syncs whatever arrives, so it needs no change. When its report commits a frame, the roles swap |
 
 A stall of the active voter thus delays commits once, by at most the interval, and no failure detector is involved.
+`benchmarks/follower-faults.py` at 150,000 commits/s, with three nodes on tmpfs beside other jobs, four trials each: the slowest commit took 10 to 17 ms without a fault, 15 to 20 with a killed voter, and 14 to 18 with a frozen one.
 
 ## What each change gained
 
