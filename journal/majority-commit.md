@@ -59,6 +59,10 @@ Three things limit the lead of the replies:
 - The lead is at most 1 MiB of log, or an overloaded primary's reads would wait for its whole backlog.
 - There is none while the store's pressure slows admission. We first meant to let replay pass that pressure up to the acknowledged LSN. But 1 MiB of patches can copy gigabytes of rows.
 
+**Reads on the primary pay for it.** Beside 150,000 commits/s with k = 1, a point read there took 0.59 to 0.64 ms at p50 instead of 0.18 to 0.20, and 4.0 to 5.8 at p99 instead of 2.7 to 3.6
+(three alternating runs on a VM with other jobs). With k = 0 it took 0.19 instead of 0.17, in one run. Reads on followers never wait. A read could skip the wait if no unapplied commit wrote its rows,
+but scans and indexes would need their own test, so that is not built.
+
 The parts of an import are answered early too. In the prototype they were not, and each held back the replies behind it.
 
 ## The voter that is not needed
