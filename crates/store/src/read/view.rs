@@ -187,8 +187,8 @@ impl<S> View<S> {
         Ok(())
     }
 
-    /// As [`Self::scan`], but may pass many rows in one step. `visit` gets the key and the value of the
-    /// last row of each step, and the number of its rows.
+    /// As [`Self::scan`], but may pass many rows in one step, and so fills no entry of the row cache.
+    /// `visit` gets the key and the value of the last row of each step, and the number of its rows.
     pub fn count_rows(
         &self,
         table: TableId,
@@ -196,12 +196,12 @@ impl<S> View<S> {
         mode: IoMode,
         mut visit: impl FnMut(&[u8], &[u8], usize) -> ControlFlow<()>,
     ) -> Result<(), ReadError> {
-        // The row cache can answer a scan within one prefix.
-        let spans_prefixes = |table: &&TableView| {
-            scan.limit > 0 && (table.key_prefix.get_scan_prefix(scan.lower, scan.upper)).is_none()
-        };
-        let Some(table_view) = self.find_table(table).filter(spans_prefixes) else {
-            return self.scan(table, scan, mode, |key, _, value| visit(key, value, 1));
+        if let Some(rows) = run_to_completion(self.find_cached_rows(table, scan)) {
+            let _ = rows.visit_rows(|key, _, value| visit(key, value, 1));
+            return Ok(());
+        }
+        let Some(table_view) = self.find_table(table).filter(|_| scan.limit > 0) else {
+            return Ok(());
         };
         // The rows that may still be counted, besides the next visited one.
         let (allowance, mut remaining_count) = (Cell::new(scan.limit - 1), scan.limit);
