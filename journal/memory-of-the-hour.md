@@ -64,6 +64,14 @@ A ring now gets 8, and has the priority of the I/O threads: a cold request delay
 
 `O_DIRECT` saves another 12 to 15%. It was not kept: it needs a second descriptor per file, and a rule for when the page cache is not worth filling. The page cache does hold the patches of the newest runs.
 
+## Five nodes on one disk
+
+2.5 million shipments with 10 events, 1,200 MiB per node, 40,000 commits/s and 150,000 reads/s. **It still fails.** On a machine that other jobs kept busy, 16 to 28% of the reads of each window were refused in the first minute,
+and commit p99 was 45 to 79 ms. That build had 32 requests per ring.
+
+`fio` reached 77,000 random reads/s on that disk. With ideal caches of 550 MB, about 14% of the reads miss their events and 8% their shipment, so four followers need over 33,000 reads/s even at one block per miss.
+Histories in several runs and patches double that, and the disk must also take the logs, flushes and merges of five nodes. Each doubling of the cache removes only 4.6 points of misses.
+
 ## Expiry
 
 The row cache kept its last 64 imports, range deletes and expiries, and dropped an entry that had not been used during all of them. One expiry per second would thus drop every entry that is read less than once a minute.

@@ -281,3 +281,21 @@ The aim was 15% for every read, and **it is missed**.
 
 **Wrong guess:** that the samples on a load are what a prefetch of it saves. The extra step of the interleaved lookup cost as much.
 Of a uniform read, a third is the kernel's: the socket, and a 4 KiB copy from the page cache for each block that the block cache lacks.
+
+## A tick for the I/O threads
+
+The target is 12 µs per read at 37,500 reads/s on 16 connections. One follower on 4 cores of a quiet machine, beside 40,000 commits/s, took 17.8 µs in its I/O threads, 44% of it in the kernel.
+A temporary switch let a thread sleep until a fixed time after its last wake-up before it polled its sockets again. It alternated every 0.4 s, six times.
+
+| Tick, plus 50 µs of timer slack | µs per read | Context switches per second |
+|---|--:|--:|
+| None | 17.8 | 4,900 |
+| 0.1 ms | 17.2 | 3,600 |
+| 0.25 ms | 15.5 | 2,600 |
+| 0.5 ms | 13.0 | 1,900 |
+
+**Not kept, and the target is missed.** Without a tick, one wake-up already serves eight reads. The last row gains because two reads of a connection begin to share their system calls.
+It would add a quarter of a millisecond to every request, and limit a client with one request in flight to under 2,000 per second, to save time on a thread that is a third idle. A busier thread makes such batches by itself.
+
+A quarter of the lookups missed the row cache in that run. Some are first reads. Others find an entry that replay has updated for a view that is not yet published, which on an asynchronous follower takes up to 20 ms.
+Keeping the earlier version of each such entry would cost replay a copy per write, and was not built.
