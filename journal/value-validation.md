@@ -22,3 +22,14 @@ A hit in the block cache now validates its value too, which it did not before. T
 
 8 million shipments with `--rows varied`, uniform reads in a closed loop, after a restart with `--memory-limit 512MiB`.
 On two cores of a busy machine, the I/O threads took 23.5 µs per read before, and 12.6 to 16.6 µs after, in five runs. `154fe1c` took 10.1 to 12.2 µs in three.
+
+In the closed loop on 8 cores, thousand reads/s in three alternating runs:
+
+| Build | Quiet machine, 8 million shipments | Busy machine, 6 million |
+|---|---|---|
+| `154fe1c` | 769, 760, and 492 with 10% steal time | 727, 775, 749 |
+| Values validated where they are decoded | 681, 708, and 350 with 9% steal time | 635, 700, 622 |
+| Also page buffers that each thread reuses, and key copies of a fixed length in the validation | | 645, 719, 720 |
+
+That is 0.89 to 0.96 of `154fe1c`, so **the target of 1.0 is missed**. The review found 0.88 with no validation at all, so the rest has other causes. Profiles of both builds
+were flat, and no function but the validation of the layout differed by more than 1% of the samples.
