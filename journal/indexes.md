@@ -88,3 +88,30 @@ The prefetch loads both beforehand. The simulation found that it read the outdat
 
 A guard holds two hashes for an entry: of its values, and of its values with its row. If only the first matches, another row has the values. So a repeated import of the same
 rows passes, and no key is stored. The check is conservative: an import cannot move a value from one row to another, and its size is limited by the memory for hashes.
+
+## The questions beside PostgreSQL, again
+
+One round of `benchmarks/peers/indexes.py` on a machine with two runnable threads per core, in ms. "Received" ends when the bytes have arrived, before the client decodes them.
+
+| Question | Waybill | PostgreSQL | Waybill, received | PostgreSQL, received |
+|---|--:|--:|--:|--:|
+| One order | 0.15 | 0.13 | 0.07 | 0.18 to 0.52 |
+| A small customer | 0.97 | 1.43 | 0.18 | 1.02 |
+| A depot and status | 1.44 | 1.95 to 6.18 | 0.31 | 1.12 to 2.31 |
+| A customer with 47,560 rows | **511** | 179 | 49 | 119 |
+| Count of stuck parcels | 4.5 | 7.5 | | |
+| Counts of all depots | **156** | 115 | | |
+
+So the node answers each question for rows faster. **The large answer stays slower from Python,** which builds a dataclass and a `Row` for each row where psycopg returns tuples from C. Decoding it took 292 ms in isolation,
+of which 63 were `hiredis` and 121 the garbage collector. Pausing the collector inside a library was rejected.
+
+A count decoded and merged every key, at about 120 ns each. While one run supplies the rows, it now reads only the record headers of a block, up to the next key of another layer. Two nodes with a million rows, in two rounds each:
+
+| | Before | After |
+|---|---|---|
+| Stuck parcels, after a checkpoint and 7 s without writes | 7.2, 5.4 | 0.57, 0.96 |
+| All depots, the same | 130, 117 | 24, 19 |
+| Stuck parcels, directly after the index builds | 5.5, 4.6 | 5.7, 6.9 |
+| All depots, the same | 122, 114 | 128, 118 |
+
+Entries in memtables, or spread evenly over several runs, gain nothing. The comparison asks directly after the builds, while PostgreSQL gets a `VACUUM` first, so its counts of all depots are still slower there.
