@@ -250,13 +250,16 @@ impl Session<'_> {
     pub(super) async fn open_snapshot(&mut self, options: ReadOptions) -> Result<(), Failure> {
         let database = self.get_database().await?;
         self.get_view(options).await?;
+        // The view can lack commits that the primary acknowledges during this wait, so it counts as age.
+        let start_time = Instant::now();
+        self.wait_for_acknowledged_commits().await?;
         (self.renew_access(&database)?)
             .map_or(Ok(()), |access| access.check_any_row(Right::Read))?;
         let (view, lag) = match options.snapshot_id {
             Some(id) => self.context.snapshots.get_view(id, &database)?,
             None => {
                 let lag = self.context.node.get_lag();
-                (database.get_view(), lag)
+                (database.get_view(), lag + start_time.elapsed())
             }
         };
         self.context.check_database_is_current(&database)?;
