@@ -36,6 +36,16 @@ A TLS handshake precedes the user's name, so all unauthenticated connections sha
 
 All these figures are single runs of 6 to 8 s at 40,000 commits/s, on three nodes on tmpfs, on a machine with a load average above 50. Without a flood, its p99 was 6.6 to 7.4 ms.
 
+**Two floods still miss the pass mark of 10 ms.** Alternating runs of 8 s under the same conditions, with a load average above 70:
+
+| Flood | Commit p99 of the others, ms |
+|---|---|
+| None | 7.8, 9.2, 6.8 |
+| Counts | 135.9, 10.1, 11.4 |
+| Imports | 31.6, 25.6 |
+
+The parts of an import pass only the node's import pacer, not the window of their user. The cause of the 135.9 ms is unknown.
+
 **Connections.** A user may have no more connections than there are free slots. That is half of the slots for one user alone, and leaves every later one half of the rest, without a setting.
 
 ## What is not shared

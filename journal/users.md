@@ -58,3 +58,14 @@ I considered deriving the secret from the id and a key, so that a resend could r
 
 A revocation that removes only an identical grant can succeed and change nothing, for example `WRITE t` while the user has `WRITE` on all tables. Subtracting ranges would need negative grants.
 So it removes the grants within its rows, and fails if any other keeps the right there. For the same reason an empty `PREFIX` and the table `*` are errors.
+
+## The cost
+
+The ledger load in a closed loop, on three nodes on tmpfs, in alternating runs of 6 s. The build had no LTO, and the machine a load average of 80.
+
+| Load | Commits/s | Read p99, ms |
+|---|---|---|
+| No TLS, no users | 392,000, 449,000, 393,000 | 5.0, 5.5, 4.5 |
+| TLS and 300 users | 372,000, 393,000, 401,000 | 9.4, 6.6, 9.0 |
+
+The ratio of the means is 94%, and those of the pairs are 88% to 102%.
