@@ -1,8 +1,31 @@
-# Failover figures of 0.2.0
+# Failover figures
+
+## At 150,000 commits/s
+
+The slowest commit of each of 10 trials at `c09a7fc8`, with the default of three voters and two further followers:
+
+| The primary | Least | Median | Worst | Goal |
+|---|---|---|---|---|
+| is killed | 141 ms | 167 ms | 192 ms | 250 ms |
+| freezes | 386 ms | 406 ms | 422 ms | 500 ms |
+
+Each trial had one election, kept its rates of commits and of 150,000 reads/s, and lost no acknowledged commit. All five nodes and the generator shared a 32-core VM without affinity, with under 0.1% steal time.
+Their data was on tmpfs, with 0.3 ms added to each sync of the followers and so of the successor, because one disk does not sustain five nodes. So a real network and a disk's stalls come on top.
+
+```sh
+TMPDIR=/dev/shm FOLLOWER_SYNC_DELAY_US=300 LOSE_PRIMARY_SIGNAL=STOP benchmarks/lose-primary.py --commit-rate 150000 --trial-count 10
+```
+
+The trials lasted 10 s instead of that script's 15 s. No timer was changed for these figures. In traces on a busy machine, the successor served 60 ms after a kill, of which 50 ms were the wait for an answer from the exiting process.
+Clients search only after 100 ms of silence, so a shorter wait would gain nothing. A search after 40 ms was considered and not measured: each client then probes all nodes every 10 ms, which would add load just when commits are slow.
+
+A successor needs spare CPU time to work off the backlog. Confined to the four cores of a follower, it served as soon, but the slowest commit took 700 ms.
+
+## Release 0.2.0
 
 These were measured with release 0.2.0, whose timers and data path are today's but whose election rules are not.
 
-## Pauses
+### Pauses
 
 The slowest request of a trial, as `waybill bench --read-timeout-ms 20` saw it: the median and the worst of 10 trials, in ms.
 Five separate 8-core VMs with k = 2 and a 2 ms round trip served 40,000 commits/s, 50,000 reads/s and an import every 30 s. The second rate is 80% of the slowest
@@ -31,7 +54,7 @@ node's peak. Between events, commit p99 was 14 to 32 ms. No answer was wrong. Pr
 
 A new primary commits only once k followers hold its whole log. In a closed loop, one of them was 200,000 frames behind, and the pause was 2.6 s.
 
-## The cost of synchronous followers
+### The cost of synchronous followers
 
 On five separate 8-core VMs with a 3 ms round trip, under `waybill bench` with 500,000 shipments, no import
 and 1,000 reads/s. Each cell covers three noisy runs of 5 s.

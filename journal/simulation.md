@@ -174,6 +174,9 @@ Fresh seeds, mostly of `transitions` and `old-disks`, with their own k and with 
 
 Of 3,000 random histories at 1c5acbc, four failed. One was a loop of elections after a declared voter had returned (`declared_voter_that_returns_and_votes_causes_no_further_elections`), two were errors of the test, and one is the last case below.
 
+With the clock's gap and stored declarations, 29,000 further seeds over all modes ran on six successive builds, and 3,000 random histories. None lost a commit or gave a wrong answer.
+Three seeds and four histories failed. The last build had no failure in 9,800 seeds.
+
 These seeds failed later. Their numbers are historical.
 
 | Seeds | Cause | Fix |
