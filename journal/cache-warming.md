@@ -24,3 +24,15 @@ Without a serving peer there is no warm-up. Then no other node could take the re
 The node samples 64 pages of its table files, and skips all this if the page cache has nine tenths of them. So a database that fits in memory, or a restart of the process alone, is ready as early as before.
 
 Readiness is a field of `INFO` and not a new state, because a warming node still answers reads, votes and seeds others.
+
+## Result
+
+A follower with 3.8 GB of tables in a cgroup of 1,200 MiB, beside 40,000 commits/s, was killed, lost its page cache and restarted, three times per build. It got 37,500 reads/s as soon as `/ready` succeeded.
+Other jobs kept the machine and its disk busy, and more so during the first row, so the rows do not isolate the change between them.
+
+| Warm-up | Ready after, s | Entries loaded | Read p99 in each of the first four seconds, ms |
+|---|---|---|---|
+| 12 batches in flight, 5 s, 32 requests per ring | 5.7, 6.1, 5.8 | 47,000 to 55,000 | 214 to 926; it served only 25,000 to 37,600 reads/s |
+| **48 batches, 7 s, 8 requests per ring** | 7.7, 7.8, 7.8 | 197,000 to 229,000 | 8.6, 8.5, 9.4, 7.9; 10.0, 8.1, 8.3, 9.0; 9.1, 7.0, 13.3, 9.8 |
+
+No read was refused. The warm-up takes all that the disk gives, which delays other nodes on the same disk. What the voters' passes gain after a failover was not measured.

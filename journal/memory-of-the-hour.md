@@ -17,7 +17,10 @@ That run did not record the row cache's size. This budget of its primary is calc
 | **Free parts of the allocator's pages** | 180 |
 | Row cache | What is left: about 100 |
 
-An overload also feeds itself: queued commits take memory from the row cache, which causes more misses.
+The second run recorded it: at 1,650 MiB, the primary's row cache fell to 151 MiB as the ids grew to 323 MiB, and the rate fell to 97,000/s.
+
+An overload also feeds itself: queued commits take memory from the row cache, which causes more misses. A primary that was overloaded on 3,000 connections held up to 40 MB of input buffers,
+25 to 60 MB in the sequencer's large vectors, and 90 MB more memtables than usual. The input buffers could be released before a cold prefetch waits; that was not built.
 
 ## The allocator
 
@@ -59,6 +62,9 @@ The last four rows include the bold one. The batches save 9 to 12%, and 40 to 60
 **32 requests per ring were a mistake.** In the second run of the hour, followers refused 4 to 7% of their reads with 3 of 8 cores idle and only 15 to 24 requests in the device's queue.
 By calculation, one ring saturates at 7,000 to 10,000 cold reads/s, and 32 requests then wait for over 3 ms. That is [the limit in an overload](row-cache.md#a-shorter-queue-under-overload), so the second ring never got any.
 A ring now gets 8, and has the priority of the I/O threads: a cold request delays all later ones of its connection, so it gains nothing from yielding to them.
+
+With that, one follower in 1,300 MiB passed all 7 windows at 150,000 commits/s and 50,000 reads/s, with a read p99 of 4.8 to 6.4 ms and no refusal. It made up to 20,600 disk reads/s by the 50th second.
+That run was too short to fill its cache, and its primary was on tmpfs.
 
 **Wrong guesses:** that speculative reads waste much (they are 7% of all), and that wake-ups are most of the cost. The profile is flat, and half of it is the repeated lookup in 20 to 50 runs.
 
