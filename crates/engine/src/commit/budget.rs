@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use waybill_wal::Lsn;
 
-/// About three times what the sequencer retains of a small commit.
-const RETAINED_BYTES_PER_FRAME: usize = 2 << 10;
+/// About six times what the sequencer retains of a small commit.
+const RETAINED_BYTES_PER_FRAME: usize = 4 << 10;
 /// A batch may hold this much without a reservation, so that ordinary commits never write to the
 /// shared counter. Its connection accounts for it.
 const UNRESERVED_BYTES: usize = 4 << 10;

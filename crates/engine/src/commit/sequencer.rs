@@ -300,11 +300,13 @@ impl Sequencer {
         let WriteRequest::Commits(batch) = &submission.request else {
             unreachable!("only commits enter the backlog");
         };
-        let client_id = batch.client_id;
+        let (client_id, loaded_bytes) = (batch.client_id, batch.arena.len());
+        let initial_work_bytes = self.get_work_bytes();
         let unfinished = self.sequence_submission(input, submission, completions);
         let lsn = self.builder.get_last().lsn;
         self.recent_writes.end_turn();
-        self.backlog.end_turn(client_id, unfinished, lsn);
+        let turn_bytes = loaded_bytes + self.get_work_bytes() - initial_work_bytes;
+        (self.backlog).end_turn(client_id, unfinished, turn_bytes, lsn);
     }
 
     /// Returns whether `submission` publishes an import that is not yet completely staged.

@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use waybill_engine::{DatabaseOptions, Stage, WriteRequest};
 use waybill_store::IoMode;
 
-use crate::harness::{Primary, generate_puts};
+use crate::harness::{Pending, Primary, generate_puts};
 
 /// Runs `INCR t a n 1`, prefetched before `writes`, while those are in flight and once applied.
 fn assert_increment_after(writes: &[&str], expected: &str) {
@@ -91,6 +91,35 @@ fn prefetch_older_than_retained_writes_is_repeated() {
     }
     primary.finish(increment);
     assert_eq!(primary.list_rows()[0], "a=11");
+}
+
+#[test]
+fn outdated_prefetches_are_repeated_client_by_client_without_waiting_for_replay() {
+    let primary = Primary::create_with_options(DatabaseOptions {
+        memory_limit_bytes: 16 << 20,
+        ..DatabaseOptions::default()
+    });
+    let batches =
+        [1, 2, 1, 2].map(|client_id| primary.prepare_batch(client_id, None, &["INCR t a n 1"]));
+    for _ in 0..4 {
+        primary.commit(&format!("COMMIT - {}", generate_puts("k", 600)));
+    }
+    let first_lsn = primary.database.get_appended_position().lsn + 1;
+    let mut pending =
+        batches.map(|batch| Pending(primary.database.submit(WriteRequest::Commits(batch))));
+
+    while primary.run_stages(&[Stage::Sequence, Stage::Load]) {}
+
+    assert_eq!(primary.database.get_appended_position().lsn, first_lsn + 3);
+    primary.run_until_idle();
+    let lsns = pending
+        .each_mut()
+        .map(|pending| pending.poll_reply().unwrap());
+    assert_eq!(
+        lsns,
+        [0, 2, 1, 3].map(|offset| (first_lsn + offset).to_string())
+    );
+    assert_eq!(primary.list_rows()[0], "a=4");
 }
 
 #[test]
