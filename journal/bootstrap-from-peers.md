@@ -21,7 +21,7 @@ with its original command line.
 | Two nodes see the same unused peers | Only the first address creates, and all lists must be equal |
 | Two names lead to one process, and hide a third | The answers must come from distinct processes. A node finds itself in the list in the same way, not by comparing names |
 | B answers "unused", then seeds from C, which loses its volume and answers "unused" too | Two rounds with the same processes. Each was unused in both, so all were at one moment |
-| The creator acknowledges a commit alone and loses its volume, before any follower has joined | With three peers, the database starts with k = 1 |
+| The creator acknowledges a commit alone and loses its volume, before any follower has joined | With three peers, k is 1 at each start until another member is known. It was first set only at the very first start, and a test run found that a kill before the first epoch was durable then left k at 0 |
 | All volumes are lost | `--repository` must be empty. Without it, the peers' disks and messages are those of a new cluster |
 
 The fourth and fifth were found on paper, after a first design with one round and the default k. Two live processes under one name, during the first second of a cluster, are outside these guards, as a clone is elsewhere.

@@ -18,7 +18,7 @@ pub enum StoredNode {
     WithDatabase {
         /// Its last configured upstream, if it ever had one.
         upstream_address: Option<String>,
-        /// Whether it has yet to start for the first time since its initialization or restore.
+        /// Whether it knows no other member, as after its initialization or restore.
         is_new: bool,
     },
 }
@@ -30,7 +30,7 @@ impl StoredNode {
             None => Self::Absent,
             Some((record, _)) if record.get_database_id().is_none() => Self::WithoutDatabase,
             Some((record, _)) => Self::WithDatabase {
-                is_new: record.address.is_none() && record.members.peers.is_empty(),
+                is_new: (record.members.peers.iter()).all(|peer| peer.node_id == record.node_id),
                 upstream_address: record.upstream_address,
             },
         })

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use crate::failover::wait_for_primary;
 use crate::harness::{
     Disk, Node, Proxy, Repository, assert_contains, build_command, check_repeatedly,
-    generate_listen_address, run_command, wait_until,
+    generate_listen_address, run_command, run_in_directory, wait_until,
 };
 
 /// Returns stopped nodes with one command line. The first one has the smallest address.
@@ -143,6 +143,21 @@ fn new_database_acknowledges_nothing_on_one_disk() {
         assert_contains(&first.connect().execute("TABLE.CREATE t n INT"), "LOADING");
         first.kill();
     }
+}
+
+/// A crash before the first epoch is durable leaves such a directory too: started, and without k.
+#[test]
+fn database_that_never_had_a_follower_acknowledges_nothing_on_one_disk() {
+    let [mut first, ..] = prepare_peers::<3>("--bootstrap");
+    run_in_directory("init", &first.disk.get_data_directory()).expect_status(0);
+    let arguments = std::mem::take(&mut first.arguments);
+    first.start();
+    first.kill();
+
+    first.arguments = arguments;
+    first.spawn();
+    first.wait_for_info("wait_reason", "sync_followers");
+    assert_contains(&first.connect().execute("TABLE.CREATE t n INT"), "LOADING");
 }
 
 #[test]
