@@ -73,7 +73,7 @@ That run was too short to fill its cache, and its primary was on tmpfs.
 ## Five nodes on one disk
 
 2.5 million shipments with 10 events, 1,200 MiB per node, 40,000 commits/s and 150,000 reads/s. **It still fails.** On a machine that other jobs kept busy, 16 to 28% of the reads of each window were refused in the first minute,
-and commit p99 was 45 to 79 ms. That build had 32 requests per ring.
+and commit p99 was 45 to 79 ms. That build had 32 requests per ring. With 8, at a load average of 100 to 190, 13 to 36% were refused, and commit p99 was 69 ms to 4.6 s. Neither run had imports, and no quiet machine was tried.
 
 `fio` reached 77,000 random reads/s on that disk. With ideal caches of 550 MB, about 14% of the reads miss their events and 8% their shipment, so four followers need over 33,000 reads/s even at one block per miss.
 Histories in several runs and patches double that, and the disk must also take the logs, flushes and merges of five nodes. Each doubling of the cache removes only 4.6 points of misses.
