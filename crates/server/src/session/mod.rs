@@ -297,7 +297,10 @@ impl<'a> Session<'a> {
             Command::Echo(message) => self.get_writer().write_bytes(message),
             Command::ListSettings { patterns } => self.list_settings(patterns),
             Command::ReloadSettings => self.reload_settings().await?,
-            Command::DescribeRole => self.describe_role(),
+            Command::DescribeRole => {
+                self.wait_for_acknowledged_commits().await?;
+                self.describe_role();
+            }
             Command::QuerySentinel(request) => self.answer_sentinel_request(request).await?,
             Command::ChangeSubscriptions(change) => self.change_subscriptions(change)?,
             Command::DescribeCommands => write_command_docs(&mut self.get_writer()),

@@ -169,3 +169,21 @@ fn voters_spread_over_three_zones_and_survive_the_loss_of_one() {
     let output = run_command(&mut build_command("serve --data-dir unused --zone a,b"));
     assert_contains(&output.expect_status(2).stderr, "ASCII letters");
 }
+
+#[test]
+fn import_inserts_a_row_whose_deletion_was_acknowledged() {
+    let primary = Node::create_primary(NO_ELECTION);
+    let _followers = [(); 2].map(|()| create_follower(&primary.address, NO_ELECTION));
+    primary.wait_for_info("sync_followers", "1");
+    let mut connection = primary.connect();
+    connection.execute_for_number("COMMIT - PUT t a 1 n 0");
+    // The replay of this many rows lasts longer than the reply and the next request.
+    let deletion = format!("COMMIT - {} DELETE t a", generate_puts("row", 2000));
+    for value in 1..=100 {
+        let import_id = connection.execute_for_number("IMPORT.BEGIN");
+        connection.execute_for_number(&deletion);
+        let part = format!("IMPORT.PART {import_id} 0 INSERT t a 1 n {value}");
+        assert_eq!(connection.execute(&part), "OK");
+        connection.execute_for_number(&format!("COMMIT - IMPORT {import_id} 1"));
+    }
+}
