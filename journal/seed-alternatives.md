@@ -32,6 +32,7 @@ That reached 77 removals in 2,400 seeds of three modes, so it became the mode `s
 **Seed 9400891 of that mode found a real gap.** After the removal, the node took its seed from a relay that was behind, and so had an older log than before, in the same process.
 The rules for old disks apply only to a restarted process. It could have voted with an outdated membership, or served older rows. It now does neither until it has its former last frame, and the simulation checks that.
 Refusing such a seed would be simpler, but an idle relay may take no newer checkpoint.
+With that fix, about 2,000 seeds from 9400000 on had one violation, of progress, in a run without any small disk: seed 9401532 waits for a follower's former node id, after a crash during the change from k = 0 to k = 1.
 
 ## The spool
 
