@@ -106,7 +106,7 @@ A merge of 15 flushes releases 2 GB of input at its end, so more obsolete files 
 One node at `--memory-limit 512MiB` on tmpfs, for 16 minutes: 5 million shipments, `--mix recent --retention 200`, 60,000 commits/s, and 80 MB of import per minute. Other jobs starved it of CPU time for five minutes,
 and it then caught up at 126,000/s. Its files levelled off at 4.4 to 5.4 GB, ten times its memory. The largest table had 19 to 50 runs, without a trend, and the peak memory was 477 MiB. Every answer was right, and every window missed the latency limits. The hour at 150,000/s was not run here.
 
-## What binds now: the host's write cache
+## What binds now: a slow state of the disk
 
 The run of 120 s at 150,000/s, and one of 70 s at 40,000/s, alternate between two states of the device, with 0.1% steal time:
 
@@ -116,6 +116,21 @@ The run of 120 s at 150,000/s, and one of 70 s at 40,000/s, alternate between tw
 | Slow | 12 to 20 s | About 330 MB/s | 12 to 25; 20 to 70, and 12; 21 without any flush | 4 to 5; 9 to 11 |
 | A stall in the slow state | 0.1 to 0.3 s | | Up to 293 | 244 |
 
-The slow state begins after the same number of bytes at both rates, and single syncs take 70 ms in its stall. We infer that the host then writes its cache back;
-[one plain writer](disk-scheduling.md#two-limits-outside-the-process) meets the same after 11.5 GB. No pacing in the guest avoids it, and fewer bytes only make it rarer.
-So on such a host, no run passes that writes more than about 11 GB.
+The slow state begins after the same number of bytes at both rates, also occurs while nothing is flushed, and single syncs take 70 ms in its stall. We infer that the host then writes its cache back.
+
+**A plain writer confirms only the onset.** `benchmarks/probe-disk.py /var/tmp --rate 350 --size 17` had no stall up to 13.7 GiB, and then 4 to 5 per second, of at most 10 ms. Its median sync stayed at 0.22 ms,
+and it ended 10 s later. So it does not explain why the nodes' syncs take three times as long, or the stalls above 100 ms. A probe with their mix of requests is the next step: thousands of small writes per second into new blocks of several files.
+
+## The final runs
+
+With the measured flush ratio, and the shorter commit path of the same release. One run each, at `bf12bc3`. **None passed,** and every answer was right.
+
+| Load | Bytes per commit; disk MB/s | Commit p50; worst p99; slowest, ms | Windows passed | Steal time |
+|---|---|---|---|--:|
+| 150,000/s for 120 s | 2,724; 416 | 11.1; 306; 335 | 2 of 24, of 5 s | 3.2% |
+| 40,000/s for 65 s | 4,672; 195 | 3.1; 15.5; 31 | 8 of 14, of 5 s | 1.0% |
+| 150,000/s for 20 s, `--rows varied` | 2,067; 319 | 5.4; 13.8; 22 | 0 of 2 | 2.4% |
+| 150,000/s for 10 s, `--mix recent --drift 1000` | 2,385; 370 | 5.4; 18.4; 24 | 1 of 2 | 0.1% |
+
+The bytes are those that the nodes' processes wrote. At 40,000/s, zero-filling is 1,000 of them and witnesses 380; whether zero-filling still pays there has not been measured since the first series.
+A primary that was killed at peak load on that quiet machine served again after 2.3 and 3.5 s, for 635 and 793 MB of log.
