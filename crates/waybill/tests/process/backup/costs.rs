@@ -50,6 +50,7 @@ fn second_backup_of_an_unchanged_database_reads_no_table_and_lists_no_old_log() 
         filter.take_requests();
         repository.back_up(&primary, arguments);
         let requests = filter.take_requests();
+        eprintln!("requests with {arguments}: {requests:#?}");
         let count = |is_match: fn(&str) -> bool| {
             requests.iter().filter(|request| is_match(request)).count()
         };
