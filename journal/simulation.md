@@ -193,6 +193,9 @@ These seeds failed later. Their numbers are historical.
 | Random history `Overrides` 20867: a restarted primary reported `election` for ever | The product. It took the primary of an earlier, forked term for one that it could fetch from | It reports `forked_history` |
 | Random history `Clone` 10306 | [The product](bug-forced-promotion-prefers-empty-term.md) | |
 
+**Open.** `small-disks` 9401532 ends with `Progress`: a follower gets a copied disk while k rises, and the primary restarts. By its trace, the declared loss of the new voter then also needs that of the follower's earlier id, which the nodes advise.
+`lost_nodes.rs` expects that wait only if the current voters are asynchronous, so the operator never takes the step.
+
 **Why k = 0 needs a forced promotion after 19 of 100 runs with old disks.** Each is a primary that is rolled back to before its last election. In one history its disk was rolled back in place. In the other, the current disk exists and
 holds commits that no follower has, and an old image was started at the same address by mistake. The running nodes have the same disks and answers in both, and to go on loses acknowledged commits in the second, which 0.2.0 did.
 So the wait stays. The test of the seeds allows more than 5 forced promotions per 100 only as far as there were such rollbacks.
