@@ -11,7 +11,7 @@ use waybill_protocol::{
 };
 
 use super::feed_epochs::{check_epoch, find_page_end, get_epoch_suffix};
-use super::rights::{authorize_feed, sign_cursor, verify_cursor};
+use super::rights::{authorize_feed, has_unseen_flag, sign_cursor, verify_cursor};
 use super::users::write_optional;
 use super::{Failure, Session};
 use crate::budget::SMALL_BUFFER_BYTES;
@@ -62,6 +62,7 @@ impl Session<'_> {
                 .access
                 .as_ref()
                 .is_some_and(|access| !access.can_read_all());
+            page.is_resumed &= !(page.clips_ranges && cursor.is_some_and(has_unseen_flag));
             let mut read_start = start;
             if request.change_limit == 0 {
                 (read_start, page.last_lsn) = (FeedCursor::After(start.get_lsn()), start.get_lsn());
@@ -86,7 +87,7 @@ impl Session<'_> {
             } else {
                 end
             };
-            let end = sign_cursor(end, self.access.as_deref());
+            let end = sign_cursor(end, !page.is_resumed, self.access.as_deref());
             let suffix = get_epoch_suffix(&database, end.get_lsn());
             let mut reservation = self.transport.replies.create_reservation();
             reservation.reserve_reply(page.output.len())?;
@@ -141,7 +142,7 @@ struct Page {
     request: Arc<FeedRequest>,
     /// Where the current transaction begins in `output`.
     transaction_offset: usize,
-    /// Whether the current transaction has begun on an earlier page.
+    /// Whether the current transaction may have a part on an earlier page.
     is_resumed: bool,
     /// The tables whose current column types this page has.
     described_tables: BTreeSet<String>,
@@ -388,7 +389,8 @@ impl FeedSink for Page {
     fn end_transaction(&mut self, is_complete: bool, user: Option<&[u8]>) {
         let (changes, change_count) = self.changes.take().expect("a transaction has begun");
         // The client may hold earlier parts of a resumed transaction until its end.
-        let ends_earlier_parts = std::mem::take(&mut self.is_resumed) && is_complete;
+        let ends_earlier_parts = self.is_resumed && is_complete;
+        self.is_resumed = !is_complete && (self.is_resumed || change_count > 0);
         if change_count == 0 && !self.request.filter.is_empty() && !ends_earlier_parts {
             return self.output.truncate(self.transaction_offset);
         }

@@ -6,14 +6,18 @@
 use std::sync::Arc;
 
 use ring::hmac;
-use waybill_engine::{Access, Catalog, Database};
-use waybill_protocol::{Arguments, Error, FeedCursor, FeedFilter, Find, KeyRange, Query, Right};
+use waybill_engine::{Access, Catalog, Database, IndexState};
+use waybill_protocol::{
+    Arguments, Error, ErrorCode, FeedCursor, FeedFilter, Find, KeyRange, Query, Right,
+};
 
 use super::Session;
 use crate::user_secrets::update_access;
 
-/// The offset of a [`FeedCursor::Inside`] is below the length of a frame. Its other bits hold a signature.
+/// The offset of a [`FeedCursor::Inside`] is below the length of a frame. Its other bits hold a flag and a signature.
 const OFFSET_MASK: usize = (1 << 20) - 1;
+/// The user has received no part of the cursor's transaction, and so must not receive its end alone.
+const UNSEEN_FLAG: usize = OFFSET_MASK + 1;
 
 impl Session<'_> {
     /// Returns the access of the connection's user, if it has one, as of the current state of `database`.
@@ -99,14 +103,22 @@ fn check_index_range(
     catalog: &Catalog,
 ) -> Result<(), Error> {
     check_bounds(access, find)?;
-    let index = catalog.find_table(find.table)?.find_index(index)?;
+    let table = catalog.find_table(find.table)?;
+    let index = table.find_index(index)?;
     if find.equal_values.len() < index.column_ids.len() {
         return Err(access.reject(format_args!(
             "may read only a PREFIX of the table, so EQ needs a value for each column of index {}",
             index.name
         )));
     }
-    Ok(())
+    // The query's own error has the row count of a build, or the keys on which it has failed.
+    let (code, state) = match index.status.state {
+        IndexState::Ready => return Ok(()),
+        IndexState::Waiting | IndexState::Building(_) => (ErrorCode::TryAgain, "is building"),
+        IndexState::Failed(_) => (ErrorCode::Invalid, "has failed"),
+    };
+    let message = format_args!("index {} of table {} {state}", index.name, table.name);
+    Err(Error::new(code, message))
 }
 
 /// Fails unless the user may read all that `filter` selects.
@@ -120,11 +132,20 @@ pub(super) fn authorize_feed(access: &Access, filter: &FeedFilter) -> Result<(),
         .try_for_each(|(table, prefix)| access.check_key(Right::Read, table, prefix))
 }
 
-/// Returns `cursor` as a node gives it to the user with `access`, or to a role.
+/// Returns whether `cursor` was signed with `is_unseen`.
+pub(super) fn has_unseen_flag(cursor: FeedCursor) -> bool {
+    matches!(cursor, FeedCursor::Inside { offset, .. } if offset & UNSEEN_FLAG != 0)
+}
+
+/// Returns `cursor` as a node gives it to the user with `access`, or to a role. `is_unseen` sets [`UNSEEN_FLAG`].
 ///
 /// From an offset inside a record, the feed would decode the bytes of foreign rows as other records. So a user
 /// that may not read all rows can continue only at the offsets that a node has signed.
-pub(super) fn sign_cursor(cursor: FeedCursor, access: Option<&Access>) -> FeedCursor {
+pub(super) fn sign_cursor(
+    cursor: FeedCursor,
+    is_unseen: bool,
+    access: Option<&Access>,
+) -> FeedCursor {
     let FeedCursor::Inside {
         commit_lsn,
         frame_lsn,
@@ -135,13 +156,14 @@ pub(super) fn sign_cursor(cursor: FeedCursor, access: Option<&Access>) -> FeedCu
     };
     let mut offset = offset & OFFSET_MASK;
     if let Some(access) = access {
+        offset |= if is_unseen { UNSEEN_FLAG } else { 0 };
         let fields = [commit_lsn, frame_lsn, offset as u64].map(u64::to_le_bytes);
         let tag = hmac::sign(
             &hmac::Key::new(hmac::HMAC_SHA256, &access.salt),
             fields.as_flattened(),
         );
         let bytes = tag.as_ref().first_chunk().expect("a tag has 32 bytes");
-        offset |= usize::from_le_bytes(*bytes) & !OFFSET_MASK;
+        offset |= usize::from_le_bytes(*bytes) & !(OFFSET_MASK | UNSEEN_FLAG);
     }
     FeedCursor::Inside {
         commit_lsn,
@@ -156,10 +178,10 @@ pub(super) fn verify_cursor(
     access: Option<&Access>,
 ) -> Result<FeedCursor, Error> {
     match access.filter(|access| !access.can_read_all()) {
-        Some(access) if sign_cursor(cursor, Some(access)) != cursor => Err(access.reject(format_args!(
+        Some(access) if sign_cursor(cursor, has_unseen_flag(cursor), Some(access)) != cursor => Err(access.reject(format_args!(
             "was not given the cursor {cursor}; pass {} to read that transaction from its start",
             cursor.get_lsn() - 1
         ))),
-        _ => Ok(sign_cursor(cursor, None)),
+        _ => Ok(sign_cursor(cursor, false, None)),
     }
 }

@@ -119,6 +119,10 @@ fn replies_name_no_foreign_table_or_key() {
         ("COMMIT - PUT t a/1 1 s taken", "CONFLICT"),
         (&imports[0], "CONFLICT"),
         (&imports[1], "CONFLICT"),
+        (
+            "READ FIND t INDEX by_n EQ 1 1 PREFIX a/ COUNT",
+            "ERR index by_n of table t has failed",
+        ),
         ("TABLE.LIST", "["),
         ("INDEX.LIST", "["),
         ("TABLE.STATS", "[]"),
@@ -192,5 +196,34 @@ fn feed_has_the_user_of_each_commit_and_only_readable_rows() {
         format!("{position}-{}", offset.parse::<u64>().unwrap() + 1),
     ] {
         assert_reply(&mut reader, &read_page(&cursor), "NOPERM");
+    }
+}
+
+#[test]
+fn feed_ends_a_large_import_only_for_users_that_have_received_a_part() {
+    let mut fixture = Fixture::start("");
+    let start_lsn = fixture.admin.execute_for_number("COMMIT - PUT t c 0");
+    let id = fixture.admin.execute_for_number("IMPORT.BEGIN");
+    // A page ends after 32 MiB of log.
+    for index in 0..100 {
+        let prefix = if index == 0 { "a/" } else { "hidden" };
+        let text =
+            String::from_iter((0..50_000).map(|_| format!("{:016x}", rand::random::<u64>())));
+        let part = format!("IMPORT.PART {id} {index} PUT t {prefix}{index} 1 s {text}");
+        assert_eq!(fixture.admin.execute(&part), "OK");
+    }
+    let lsn = (fixture.admin).execute_for_number(&format!("COMMIT load IMPORT {id} 100"));
+    for (name, expected_part_count) in [("a", 2), ("b", 0)] {
+        let mut user = fixture.connect_new_user(name, &format!("READ t PREFIX {name}/"));
+        let (mut cursor, mut page_count, mut part_count) = (start_lsn.to_string(), 0, 0);
+        while !cursor.parse().is_ok_and(|end_lsn: u64| end_lsn >= lsn) {
+            let page = user.execute(&format!("FEED.READ {cursor} TABLE t PREFIX {name}/"));
+            assert!(page.starts_with('['), "{page}");
+            cursor = page[1..].split_once(' ').unwrap().0.to_owned();
+            page_count += 1;
+            part_count += usize::from(page.contains(" load ["));
+        }
+        assert!(page_count > 1);
+        assert_eq!(part_count, expected_part_count);
     }
 }
