@@ -180,7 +180,7 @@ mod tests {
 
     #[test]
     fn waits_for_the_client_and_pauses_of_the_process_refuse_nothing() {
-        for times in [[TURN_TIME, 10 * TURN_TIME], [PERIOD, Duration::ZERO]] {
+        for times in [[TURN_TIME, 11 * TURN_TIME], [PERIOD, Duration::ZERO]] {
             assert!(!list_refusals(100, 100 * MIN_BACKLOG_BYTES, times).contains(&true));
         }
     }
