@@ -14,6 +14,7 @@ current ones.
 | | [Page faults](page-faults.md) | Why did one step take 8 ms of CPU time? |
 | | [Restart](restart.md) | Why did a restart at peak load take 4 s? |
 | | [Log retention](log-retention.md) | How does a 60 s backlog resume at any rate, on a bounded disk? |
+| | [Even bulk writes](even-bulk-writes.md) | Which bytes do five nodes write per commit, and what removes them? |
 | Commits | [Single-command protocol](single-command-protocol.md) | Why is a transaction one command with an id? |
 | | [Commit path](commit-path.md) | How are commits serialized without locks or disk reads? |
 | | [Serial stage](serial-stage.md) | What does a commit cost the primary, and what must be serial? |
@@ -21,6 +22,14 @@ current ones.
 | | [Final conflicts](final-conflicts.md) | How is a `CONFLICT` final while a retry loop keeps its id? |
 | | [Returned values](returned-values.md) | How does a resend return the same values? |
 | | [Where the time goes](time-breakdown.md) | What limits the ledger load with three voters, on one machine and on nine? |
+| | [The peak hour](peak-hour.md) | What binds at 150,000 commits/s on separate machines, with data beyond memory? |
+| | [Majority commit](majority-commit.md) | How few syncs can a commit with three voters wait for? |
+| | [Commit trace](commit-trace.md) | How does any slow commit name its stage? |
+| | [Queued inserts](queued-inserts.md) | How does replay use several threads without a join per step? |
+| | [I/O threads in the tail](io-thread-scaling.md) | Why were 3,000 connections slow? |
+| | [Work beside commits](work-beside-commits.md) | How do large commits, imports and index builds avoid delaying small commits? |
+| | [Resumed prefetch](resumed-prefetch.md) | How does a commit with cold rows avoid repeating its lookups? |
+| | [Profile-guided build](profile-guided-build.md) | What does it gain, and what is it trained on? |
 | | [I/O threads](io-threads.md) | Why does a commit cost more at a low rate, and what bounds the peak? |
 | | [Tail latency](tail-latency.md) | What makes a window of the ledger load fail? |
 | | [Wake-ups](wake-ups.md) | How does the simulation find a lost wake-up? |
@@ -39,6 +48,7 @@ current ones.
 | | [Cliffs](store-cliffs.md) | What made many tables and a replaced prefix slow? |
 | | [Back-pressure](back-pressure.md) | Why did commits stop for 0.5 s at peak? |
 | | [Expiry](expiry.md) | How do old rows disappear equally on all nodes? |
+| | [Column expiry](column-expiry.md) | How do rows expire by business time without a new log record? |
 | | [Compaction](compaction.md) | Which runs are merged, and what does that cost reads? |
 | | [Merge policy](merge-policy.md) | How is 2 TB written only four times, without slowing cold scans? |
 | | [Online repair](online-repair.md) | How is a damaged block replaced when no peer has the same file? |
@@ -52,6 +62,9 @@ current ones.
 | | [Indexes](indexes.md) | How does an index stay exact when imports and expiry read no row? |
 | Reads | [Warm read path](read-path.md) | Where does a cached read spend its time? |
 | | [Cold reads](cold-reads.md) | How do cache misses avoid delaying hits? |
+| | [Value validation](value-validation.md) | When is a row of a table file validated? |
+| | [Cache warming](cache-warming.md) | Where does a cold node get the keys to load? |
+| | [Memory of the hour](memory-of-the-hour.md) | Where does the memory of a busy node go, and what does a cold read cost? |
 | | [Request shapes](shapes.md) | What is slow outside the ledger load? |
 | Cluster | [Replication](replication.md) | How do followers resume, re-seed and measure lag? |
 | | [Failover](failover.md) | How is a new primary chosen without losing a commit? |
@@ -69,11 +82,20 @@ current ones.
 | | [Backup cost](backup-cost.md) | How do a backup's listings, reads and requests follow the changes? |
 | | [Backup failures](backup-failure-signals.md) | How is a gap or a stall reported? |
 | | [Resumed copies](resumed-copies.md) | What can a seed or a restore trust after a crash? |
+| | [Seed alternatives](seed-alternatives.md) | How is a re-seed avoided, or done without room for two copies? |
+| | [Followers' faults and pauses](follower-faults-and-pauses.md) | How slow is the slowest commit when a follower fails? |
+| | [Bootstrap](bootstrap-from-peers.md) | How do all nodes share one command line, and never create a second database? |
 | Product | [Change feed](change-feed.md) | How does a feed page through an import? |
 | | [Feed filter](feed-filter-and-types.md) | How does a consumer skip other tables, and share the export's encoding? |
 | | [Import and export](import-export.md) | How is a file never applied twice? |
 | | [The tools and the clients](interfaces.md) | Where did export, `tail`, import and the clients lose time? |
 | | [Security](security.md) | How are TLS, roles, monitoring and settings added? |
+| | [Users](users.md) | Where are users stored and their rights checked? |
+| | [Fair sharing](fair-sharing.md) | How is one user's flood kept from delaying the others? |
+| | [Sentinel](sentinel-discovery.md) | What must a node answer so that stock drivers fail over? |
+| | [History from the archive](history-from-the-archive.md) | How are past changes and rows read from a backup, and how is it encrypted? |
+| | [Parquet](parquet.md) | How are typed columns exported and imported? |
+| | [Parallel export](parallel-export.md) | How is a table split into key ranges? |
 | | [Revoked passwords](revoked-passwords-and-clear-text.md), [certificates](certificate-checks.md) | When is a connection closed or refused, and a certificate reloaded? |
 | Testing | [Fault model](fault-model.md) | What may a disk do at a power loss? |
 | | [Simulation](simulation.md) | How does a whole cluster run from one seed? |
@@ -85,6 +107,7 @@ current ones.
 | | [Baseline](baseline.md) | What did the first complete version achieve? |
 | | [Peer comparison](peer-comparison.md) | How do the baseline, PostgreSQL and Valkey compare? |
 | | [TLS cost](tls-cost.md) | What does encryption cost? |
+| | [Sanitizers](sanitizers.md) | Which tool checks the unsafe code? |
 | | [Restored fault tests](restored-fault-tests.md) | Which histories had the tests avoided? |
 | Bugs | [Index](index-of-bugs.md), [earlier bugs](bugs.md) | What did the tests find? |
 | | [Checks and cost of the fixes](cost-of-fixes.md) | What ran on the fixed code, and is it slower? |

@@ -41,3 +41,11 @@ which two existing tests showed. It now refuses archived frames inside the gap o
 The epoch frame of a long-running primary can be more than 2^40 beyond its followers' logs. They store its LSN with the members, so a forced promotion now jumps from there.
 
 - **Tests:** `repeated_rollbacks_of_a_single_node_across_restarts_reuse_no_lsn`, `restart_skips_a_range_of_lsns_if_the_clock_is_behind_or_far_ahead`, and the model's `asynchronous-rollback`.
+
+## Still open
+
+An independent reader (a model) found these by reading. None has a test yet, and a node could detect each, because the clock's readings differ.
+
+- An image from before the upgrade has no stored start of its epoch, so every start from it gets the same LSN.
+- A gap of 2^40 or more is rounded to a multiple of 2^24, so that it is not taken for a jump. After 12.7 days of uptime, two starts within 16.8 s therefore get the same LSN.
+- A clock that shows no progress, or an image of a database that has never started, falls back to a fixed gap.

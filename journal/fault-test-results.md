@@ -70,3 +70,28 @@ Still open from these checks:
 - With three nodes, one voter's disk hung or low, and a second voter restarted, the runbook's remedy for `stalled_voters` does not help, and `wait_reason` does not name a hung disk.
 - An empty follower advises `member remove --lost`, which fails at its address. A follower can advise a forced promotion while the primary runs and waits for voters.
 - `restore --lsn` refuses an LSN that an election has skipped, with a message that says the backup covers it.
+
+## After early replies, users and the archive's readers
+
+A reader and two testers (all models), who wrote none of the code, checked `5ee85f14` to `8fa6d223`.
+
+**Rights.** 31,500 random requests over 7 sets of rights leaked nothing, and none of 12,000 commits landed after a racing revocation. Reading the code found four leaks. Two are fixed:
+the error of a failed index named foreign keys, and the feed named a foreign import. [The other two](../README.md#known-issues) are open.
+
+**Durability.** The tester found [one wrong answer](bug-import-misses-acknowledged-delete.md), which is fixed.
+
+**Tests that became weaker,** and are not yet repaired:
+
+| Where | What it now misses |
+|---|---|
+| `simulation/src/faults/old_disks.rs` | A false halt of a primary beside a destroyed clone: the operator restarts it |
+| `simulation/src/waits/declarations.rs` | A required wait that is skipped after a declaration which its node never read |
+| `simulation/src/node/mod.rs` | A needless removal of the database on a full disk |
+| `simulation/src/node/observer.rs` | A read that does not wait for the acknowledged LSN. Only process tests without faults check that wait |
+| `simulation/tests/seeds.rs` | Nothing by rate, but 30 seeds became 100 after a limit had failed |
+| `failover-model/src/protocol/invariants.rs` | An error in `displaces_log`, which the rule and its invariant share |
+| `process/monitoring.rs` | The bound of 1 s on confirming an outage |
+| `replication/tests/simulation/directories.rs` | A repair directly after a declaration |
+
+Three backup tests each failed once on an overloaded machine, for unknown reasons: `second_backup_of_an_unchanged_database_reads_no_table_and_lists_no_old_log` (one table was read; 67 further runs passed),
+`single_backup_from_cut_off_follower_stores_its_data_and_fails` and `checkpoint_waits_for_the_restart_of_its_source_while_the_log_is_archived`.

@@ -24,6 +24,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A client stayed on a follower after its name or load balancer had moved](bug-client-keeps-connection-to-follower.md)
 - [A client kept the database of the only node that answered at its start](bug-client-pins-minority-database.md)
 - [`member remove --lost` was refused although a clone could replace the voter](bug-clone-cannot-replace-lost-voter.md)
+- [A primary that had raised k alone ignored the later term of its clone](bug-clone-during-rise-of-k.md)
 - [A clone of an asynchronous primary led the same term as its original](bug-clone-leads-beside-original.md)
 - [The clone of a candidate re-elects the old primary beside the winner](bug-clone-of-candidate-reelects-primary.md)
 - [A follower with the node id of a cut-off primary proved a promotion lossless](bug-clone-proves-promotion-lossless.md)
@@ -78,6 +79,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A follower without a vote keeps the old address of a new primary](bug-follower-keeps-old-address-of-primary.md)
 - [Two followers streamed from each other, and stayed behind without an error](bug-followers-stream-from-each-other.md)
 - [The survivor of two voters waited for the primary that it had deposed](bug-forced-promotion-keeps-lost-primary.md)
+- [A forced promotion preferred a term without commits to acknowledged commits](bug-forced-promotion-prefers-empty-term.md)
 - [A node with later commits blocked a forced promotion](bug-forced-promotion-refused-beside-later-commits.md)
 - [A forced promotion gave the LSNs of discarded commits another meaning](bug-forced-promotion-reuses-lsns.md)
 - [A manifest with an inconsistent catalog aborted the node](bug-forged-catalog.md)
@@ -100,6 +102,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A merging import made a row too large to update](bug-import-merge-exceeds-row-limit.md)
 - [An open import merged into a table that logs whole rows](bug-import-merges-after-setlog.md)
 - [Repeated merges in one import exhausted the memory of all nodes](bug-import-merges-exhaust-memory.md)
+- [An import's `INSERT` conflicted with a row whose deletion was acknowledged](bug-import-misses-acknowledged-delete.md)
 - [An import was refused if its table names exceeded 4 KiB together](bug-import-refuses-long-table-list.md)
 - [An interrupted `repair --reseed` led to the deletion of the old files](bug-interrupted-reseed-deletes-files.md)
 - [An LSN jump hid a fork from a backup](bug-jump-hides-fork-from-backup.md)
@@ -123,6 +126,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A merge used up the disk reserve, and a range delete then freed nothing](bug-low-disk-merge.md)
 - [Writes across 4,000 tables pause commits at the smallest memory limit](bug-many-tables-stall-commits.md)
 - [Concurrent merges of large rows exceeded the memory limit](bug-merges-of-large-rows-exceed-memory.md)
+- [Three waits gave advice that did not help](bug-misleading-waits.md)
 - [A mixed load on large rows exceeded the memory limit](bug-mixed-load-exceeds-memory-limit.md)
 - [A promoted primary became a follower when its directory was moved or repaired](bug-moved-promoted-primary-follows.md)
 - [Export and import deadlocked over named pipes](bug-named-pipes-deadlock.md)
@@ -189,6 +193,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [After `repair --reseed`, the first primary never seeded itself](bug-reseeded-first-primary-has-no-upstream.md)
 - [A caller's own commit id applies twice after its retention](bug-resend-after-retention.md)
 - [Requests that a low disk allows used up the space that a start needs](bug-resolves-use-up-released-reserve.md)
+- [After a restart of the primary, a follower bypassed the proxy in its `--follow`](bug-restart-bypasses-proxy.md)
 - [After a restart, the lease waits for a voter that was declared lost](bug-restart-forgets-lost-voter.md)
 - [A restart can jump past LSN 2^53](bug-restart-jumps-past-lsn-limit.md)
 - [After a restart, a disk with enough space counted as full](bug-restart-overestimates-unflushed-log.md)
@@ -231,6 +236,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [Rows did not age while commits stalled](bug-stall-stops-row-age.md)
 - [One stalled client blocked large commits forever](bug-stalled-client-keeps-overdraft.md)
 - [The row of a stalled commit expired young](bug-stalled-commit-expires-young.md)
+- [Followers that fell 100 s behind a primary that was short of CPU time](bug-stalled-followers.md)
 - [A primary with a hung disk stayed if it had to write its node file](bug-stalled-primary-stays.md)
 - [One voter with a hung disk blocked every election](bug-stalled-voter-blocks-election.md)
 - [A continuous backup that was stopped without a node did not report its end](bug-stopped-backup-names-no-end.md)

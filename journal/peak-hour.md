@@ -5,3 +5,65 @@
 Can the default cluster take 150,000 commits/s and 150,000 reads/s for an hour, with data of ten times a node's memory, expiry, and the loss of the primary?
 One machine cannot answer it: five nodes need 100 GB of disk, and share that disk's bandwidth and its cold reads. Five machines for the nodes and two for the generators are the fewest that can.
 Short runs come first, to find what binds, because a run with a growing backlog measures only that backlog.
+
+## Result
+
+**The hour is missed.** 150,000 commits/s held for 13 minutes, and not after the loss of the primary. Each run was stopped once its backlog kept growing. No answer was wrong.
+
+| Run | Commit | Cgroup; tables | Commit ids | Before the loss | After the loss of the primary |
+|---|---|---|---|---|---|
+| 1 | `bad0c01a` | 1,500 MiB; 9 to 17 GB | 10 minutes, the default | 150,000/s for 80 s, and for 60 s of the next load; then 118,000 to 159,000 | 70,000 to 117,000/s |
+| 2 | `5ee85f14` | 1,650 MiB; 9 to 17 GB | 10 minutes | 150,000/s for 3 minutes, falling to 97,000 after 10 | No loss |
+| 3 | `5ee85f14` | 1,650 MiB; 15 to 18 GB | 3 minutes, as the events | **150,000/s for 13 minutes,** from cold caches | 126,000/s for 10 minutes |
+| 4 | `8fa6d223` | 1,650 MiB; 13 to 16 GB | 3 minutes | 101,000/s for 100 s; the host withheld up to 4 of the primary's 8 cores | RUN4 |
+
+Runs 2 to 4 have `--log-retention 1GiB`, because the disks have 24 GB. They share one database, and all nodes were killed between them. After the first of those kills, commits were possible 2.1 s after the start.
+
+## Where the time goes
+
+Run 3: its minutes 4 to 13, and the ten after the loss. Latencies are medians over the 10 s windows.
+
+| | Before the loss | After it |
+|---|---|---|
+| Commits/s | 149,980 | 125,500 |
+| Time for 10 million commits, s | 67, as offered | 80 |
+| Its limit, s: the primary's CPU time on 8 cores | 38, at 30 µs per commit | 51, at 41 µs |
+| Typical commit; p99; worst window's p99, ms | 29; 145; 624 | Backlog of up to 98 s |
+| Its limit, ms: two round trips of 1.8 to 3.5, and three syncs of 0.2 | About 6 | |
+| Reads/s answered, of 150,000; typical; p99, ms | 147,600; 6.5; 77 | 136,400; 6.4; 154 |
+| Windows with a lag above 1 s; the worst | 10 of 55; 14 s | 0 of 60; 0.6 s |
+| Primary, of 8 cores: its threads; tunnels and kernel; withheld; idle | 4.5; 1.3; 0.2; 2.0 | 5.1; 1.2; 0.6; 1.1 |
+| Primary: disk reads/s; row cache, MiB | 15,800; 322 | 36,200; 214 |
+| Followers: cores of their threads; disk reads/s; disk queue | 3.9 to 4.4; 37,000 to 45,000; 47 to 56 | 3.5 to 4.4; 41,000 to 44,000; 40 to 54 |
+
+| Stage before the loss, ms | Execute, with cold rows | Queue, sequence | Previous group, primary's sync | To the voter and back | Voter's queue and syncs | Replay, reply |
+|---|--:|--:|--:|--:|--:|--:|
+| Typical | 2.3 | 1.3 | 1.9 | 7.0 | 2.3 | 2.0 |
+| Slowest 1% | 20 | 8.3 | 2.7 | 11 | 2.7 | 27 |
+
+The stages add up to 17 ms of the typical 29. The rest is the client's round trip, and the time in the sockets, which the trace does not see.
+The exposure of a commit on half and on all of the followers was not measured again.
+
+## What binds
+
+- **The primary's CPU time for cold rows, and an overload that sustains itself.** A new primary starts with a colder cache, so it falls behind. It then holds 48,000 commits in flight, whose buffers and longer imports
+  shrink the row cache further, and it reads the disk twice as often per commit. Merges fall behind too, so each lookup probes more runs. Admitting fewer commits at once, and pausing imports while there is a backlog, are left to try.
+- **Commit ids take a fixed 320 MiB** at this rate. That is a fifth of these nodes, but half a percent of one with 64 GB. [The memory of the hour](memory-of-the-hour.md) has the other shares.
+- **The last follower had a slower disk.** For the lag of 14 s, its disk took 72 MB/s at a queue of 69, while the others took twice that.
+- **Followers refuse reads** at about 45,000 disk reads/s, mostly while three of them carry the load of four.
+
+## What else the runs found
+
+| Finding | Outcome |
+|---|---|
+| The primary resigned for slow syncs during the preload, after one probe, and so aborted an import | Beside imports it now [waits 6 s](hand-over.md). In run 2 it then resigned after a stall, and the slowest commit took 7 s |
+| One read generator reached only 135,000 reads/s | Its machine's tunnel was saturated. Runs 2 to 4 have three |
+| 4 to 15% of the reads were refused while CPUs were idle | One ring took all cold reads. With the fix, run 4 refused 0.1% with four followers, at a lower commit rate |
+| Single commits took 45 and 88 s while p99 was 2 to 8 s | [Outdated prefetches](resumed-prefetch.md) stayed in a serial backlog. In run 4 the slowest commit was within 1 s of p99 |
+| In run 1 a follower fell 30 s behind with idle threads, and the primary's socket to it was full | Not explained. Its host withheld up to half of its CPU time. A lagging stream now logs its TCP state |
+| An empty node seeded 16 GB under the load of run 3 | It served after 3.5 minutes, although its disk was full for a moment |
+
+## Method
+
+`benchmarks/peak-hour/` on five VMs with 8 cores, one generator for 3,000 commit connections and the imports, and one or three for the reads. There are 35 or 38 million shipments, with `--mix recent` and an expiry after 180 s.
+The primary is killed and its directory deleted. The VMs' traffic passes through tunnels that use their cores, and their disks and steal time vary by host.

@@ -74,6 +74,7 @@ A commit spends about 70% of its time in syncs or behind another group's, and un
 - **Not explained:** in two runs, all of the slowest 1% were on one node with ordinary steal time, for 6 s and for 1 s. The observer's own connection may have stalled in the first.
 - **Not explained, and serious:** with 3,000 connections, a voter and another follower fell 108 and 139 s behind, and the second import took 108 s.
   They wrote a third as much as the others, their threads were mostly idle, and no log has a warning. After the load they caught up at 370,000 and 170,000 commits/s. Their links were not measured meanwhile.
+  [One cause](bug-stalled-followers.md) was later reproduced and fixed.
 
 ## What the runs found
 
