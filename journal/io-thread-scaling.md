@@ -38,6 +38,18 @@ A busy machine with all data on tmpfs and syncs of 0.3 ms, k = 1, one run each. 
 
 The gain costs CPU time where preemption keeps more threads active. A second series with 3,000 connections had a p99 of 18 ms, and 12 with the global queue polled every second time.
 
+The final code (df321223) on a 32-core VM in the own-disk layout, with imports and reads, one run per row:
+
+| Load | Steal time | Disk, MB/s | p50 | Worst p99 | Windows passed | Primary, µs per commit |
+|---|--:|--:|--:|--:|---|--:|
+| 3,000 connections at 100,000/s, k = 1, 20 s | 0.9% | 73 | 3.6 | 22.2 | **0 of 2** | 51 |
+| The same | 1.0% | 73 | 3.3 | 20.5 | **0 of 2** | 58 |
+| 300,000/s, k = 1, 180 s | 1.0% | 191 | 5.7 | 14.1 | **6 of 18** | 23 |
+| 400,000/s, k = 0, 30 s | 0.1% | 214 | 3.2 | 7.1 | 3 of 3 | 20 |
+
+**3,000 connections still fail.** The earlier controller had 23.0 ms in one such run at 0.1% steal time, so these runs show no gain in p99 for that load. In the first row, the slowest 1% spent 1.4 ms on the reply, 2.7 before the
+sequencer, and 7 on the way through a voter. At 300,000/s, the largest part was the wait for the sequencer, 3.7 ms, whose cause is not known. The failing runs also had the most steal time.
+
 ## Why a commit takes no less CPU time
 
 At 150,000 commits/s on a busy machine, an I/O thread takes 17 to 18 µs per commit: 6.3 in the kernel, 4.2 in lookups, 2.2 in the runtime, 1.7 to execute, 1.6 to parse, 1.0 in the allocator.

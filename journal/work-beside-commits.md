@@ -17,6 +17,7 @@ A stall of S ms every 300 ms makes the p99 about S − 3 ms plus the usual laten
 
 The sequencer still checks each row and copies it to the recent writes, which takes about 6 ms. Replies no longer wait for replay either, and we did not measure the two changes apart.
 Together (busy, one run each): p99 26.2 to 8.1 ms; the wait for the sequencer in the slowest 1%, 16 to 6 ms. The large commit takes 70 ms, as before.
+Quiet, with k = 1, one run of 10 s passed at a p99 of 7.3 ms.
 
 ## The parts of an import
 
@@ -38,10 +39,25 @@ A build now has four steps in flight, each of which starts where the last has en
 Sweeps keep both limits: the position of a sweep depends on its result.
 
 With eight steps in flight and the pause, the ledger at 40,000 commits/s with two indexes passed both windows at a p99 of 9.1 ms, and the third index took 9.4 s, including its wait for the import (quiet, k = 1, one run).
+The final code passed at 7.9 ms, and took 8.4 s (one run).
 
 ## Against PostgreSQL
 
-The load of `benchmarks/peers/indexes.py` without its questions, on a machine with two to three runnable threads per core, both systems on tmpfs with syncs of 0.3 ms. PostgreSQL ran once, and Waybill twice with this code. **All three targets are missed.**
+One round of `benchmarks/peers/indexes.py --seconds 5` on a quiet 32-core VM and its disk, at df321223. The answers were equal.
+
+| | Waybill | PostgreSQL |
+|---|--:|--:|
+| Scans per second (target: 5 times) | **138,900** | 22,800 |
+| Import beside them, s (target: half) | **2.4** | 17.0 |
+| Four builds, s | 3.8 | 2.0 |
+| One order; a depot and status; a small customer, ms | 0.23; 1.5; 0.83 | 0.24; 1.7; 0.77 |
+| A customer with 47,560 rows; stuck parcels; all depots, ms | 344; 4.5; 70 | 158; 2.6; 50 |
+
+Both targets of the writes are met there. The builds and four of the six questions are slower.
+
+### On a busy machine
+
+The same load without its questions, on a machine with two to three runnable threads per core, both systems on tmpfs with syncs of 0.3 ms. PostgreSQL ran once, and Waybill twice with this code. **There the targets are missed.**
 
 | | Waybill | PostgreSQL | Ratio | Target |
 |---|--:|--:|--:|--:|
