@@ -8,14 +8,14 @@ Short runs come first, to find what binds, because a run with a growing backlog 
 
 ## Result
 
-**The hour is missed.** 150,000 commits/s held for 13 minutes, and not after the loss of the primary. Each run was stopped once its backlog kept growing. No answer was wrong.
+**The hour is missed.** 150,000 commits/s held for 13 minutes, and not after the loss of the primary. Runs 1 to 3 were stopped once their backlog kept growing, so only run 4 reached the final check of the counters, after 91 million commits. No answer was wrong.
 
 | Run | Commit | Cgroup; tables | Commit ids | Before the loss | After the loss of the primary |
 |---|---|---|---|---|---|
 | 1 | `bad0c01a` | 1,500 MiB; 9 to 17 GB | 10 minutes, the default | 150,000/s for 80 s, and for 60 s of the next load; then 118,000 to 159,000 | 70,000 to 117,000/s |
 | 2 | `5ee85f14` | 1,650 MiB; 9 to 17 GB | 10 minutes | 150,000/s for 3 minutes, falling to 97,000 after 10 | No loss |
 | 3 | `5ee85f14` | 1,650 MiB; 15 to 18 GB | 3 minutes, as the events | **150,000/s for 13 minutes,** from cold caches | 126,000/s for 10 minutes |
-| 4 | `8fa6d223` | 1,650 MiB; 13 to 16 GB | 3 minutes | 101,000/s for 100 s; the host withheld up to 4 of the primary's 8 cores | RUN4 |
+| 4 | `8fa6d223` | 1,650 MiB; 13 GB and more | 3 minutes | 101,000/s for 100 s; the host withheld up to 4 of the primary's 8 cores | 126,000/s for 10 minutes, on four nodes |
 
 Runs 2 to 4 have `--log-retention 1GiB`, because the disks have 24 GB. They share one database, and all nodes were killed between them. After the first of those kills, commits were possible 2.1 s after the start.
 
@@ -58,8 +58,8 @@ The exposure of a commit on half and on all of the followers was not measured ag
 |---|---|
 | The primary resigned for slow syncs during the preload, after one probe, and so aborted an import | Beside imports it now [waits 6 s](hand-over.md). In run 2 it then resigned after a stall, and the slowest commit took 7 s |
 | One read generator reached only 135,000 reads/s | Its machine's tunnel was saturated. Runs 2 to 4 have three |
-| 4 to 15% of the reads were refused while CPUs were idle | One ring took all cold reads. With the fix, run 4 refused 0.1% with four followers, at a lower commit rate |
-| Single commits took 45 and 88 s while p99 was 2 to 8 s | [Outdated prefetches](resumed-prefetch.md) stayed in a serial backlog. In run 4 the slowest commit was within 1 s of p99 |
+| 4 to 15% of the reads were refused while CPUs were idle | One ring took most cold reads. With that fixed, run 4 refused 0.1% with four followers at 101,000 commits/s, but 6% with three |
+| Single commits took 45 and 88 s while p99 was 2 to 8 s | [Outdated prefetches](resumed-prefetch.md) stayed in a serial backlog. In run 4 the slowest commit was at most 13 s above p99, and usually under 1 s |
 | In run 1 a follower fell 30 s behind with idle threads, and the primary's socket to it was full | Not explained. Its host withheld up to half of its CPU time. A lagging stream now logs its TCP state |
 | An empty node seeded 16 GB under the load of run 3 | It served after 3.5 minutes, although its disk was full for a moment |
 
