@@ -104,6 +104,31 @@ One machine, 20 s per run, alternating. The host withheld up to a third of the C
 
 No run reported the end of the third index's build. The run at 40,000/s with almost no steal time still had a p99 of 22 ms, and a slowest commit of 94 ms.
 
+## After early shipping, early replies and even bulk writes
+
+One machine with k = 1, three alternating runs, without profile-guided optimization. A run lasts 20 s at 40,000/s and 30 s at 150,000/s, and has one import. Steal time was 1.2% in the first run of `13509e9`, and otherwise at most 0.1%.
+[The peak hour](peak-hour.md#where-the-time-goes) has the table for separate machines and data beyond memory.
+
+| | 40,000/s: `13509e9` | `017b6f53` | 150,000/s: `13509e9` | `017b6f53` |
+|---|---|---|---|---|
+| Runs passed; windows passed | 1; 3 of 6 | **3**; 6 of 6 | 0; 0 of 9 | 0; 3 of 9 |
+| Typical commit, ms (limit: 1.6) | 4.8, 3.8, 3.8 | 2.9, 2.8, 2.9 | 19, 6.8, 8.2 | 9.6, 4.3, 4.6 |
+| Worst window's p99, ms | 27, 8.4, 10.2 | 7.3, 7.6, 7.6 | 835, 169, 51 | 140, 14.4, 10.4 |
+| Slowest commit, ms | 103, 15, 17 | 15, 24, 17 | 864, 187, 76 | 161, 20, 20 |
+| Worst window's read p99, ms | 2.0, 0.5, 0.5 | 0.9, 0.9, 0.9 | 2.7, 1.8, 1.7 | 2.2, 1.6, 1.6 |
+| Bytes per commit, kB (limit: 2.25) | 8.1, 8.0, 8.0 | 5.7, 5.8, 5.8 | 3.3, 4.0, 3.9 | 2.4, 2.6, 2.6 |
+| Disk, MB/s | 324 to 331 | 237 to 243 | 501 to 611 | 366 to 409 |
+| Primary's CPU time per commit, µs | 61, 75, 73 | 80, 74, 80 | 25, 26, 27 | 25, 27, 28 |
+| Follower's CPU time per read, µs | 19, 20, 20 | 22, 22, 22 | 23, 22, 23 | 23, 23, 24 |
+
+| `017b6f53`, last run: typical / slowest 1%, ms | Previous group | Primary's sync | Shipping and the report | Voter's queue | Voter's sync | Voter's witness | Reply |
+|---|---|---|---|---|---|---|---|
+| 40,000/s | 0.35 / 1.1 | 0.61 / 1.3 | 0.45 / 1.5 | 0.12 / 0.4 | 0.45 / 1.2 | 0.48 / 1.1 | 0.19 / 0.8 |
+| 150,000/s | 0.45 / 1.2 | 0.79 / 1.7 | 0.60 / 1.7 | 0.19 / 0.4 | 0.67 / 1.5 | 0.58 / 1.2 | 0.39 / 2.3 |
+
+A commit still mostly waits for the disk: two thirds of its time are in syncs or behind another group's. In the worst run at 150,000/s, all syncs took two to three times as long as in the other two.
+**CPU time did not fall,** and a cached read at 40,000/s costs 2 to 3 µs more than before, probably because [I/O threads stay active longer](io-thread-scaling.md).
+
 ## The question for separate machines
 
 On one machine, five nodes saturate their common disk at 150,000 commits/s with three voters, so that run hides every other limit.
