@@ -78,7 +78,8 @@ A reader and two testers (all models), who wrote none of the code, checked `5ee8
 **Rights.** 31,500 random requests over 7 sets of rights leaked nothing, and none of 12,000 commits landed after a racing revocation. Reading the code found four leaks. Two are fixed:
 the error of a failed index named foreign keys, and the feed named a foreign import. [The other two](../README.md#known-issues) are open.
 
-**Durability.** The tester found [one wrong answer](bug-import-misses-acknowledged-delete.md), which is fixed.
+**Durability.** The tester found [one wrong answer](bug-import-misses-acknowledged-delete.md), which is fixed. 21 histories with k = 0, 1 and 2 passed, with 2.9 million commits and 1.5 million reads.
+In one more, a read got `CORRUPT` with `EIO`, probably because the script stops the file system just before the kill.
 
 **Tests that became weaker,** and are not yet repaired:
 
@@ -90,6 +91,7 @@ the error of a failed index named foreign keys, and the feed named a foreign imp
 | `simulation/src/node/observer.rs` | A read that does not wait for the acknowledged LSN. Only process tests without faults check that wait |
 | `simulation/tests/seeds.rs` | Nothing by rate, but 30 seeds became 100 after a limit had failed |
 | `failover-model/src/protocol/invariants.rs` | An error in `displaces_log`, which the rule and its invariant share |
+| `elect-without-last-primary.patch` | The quick seeds no longer catch this mutation, since their schedules changed. Eleven tests of the replication crate do |
 | `process/monitoring.rs` | The bound of 1 s on confirming an outage |
 | `replication/tests/simulation/directories.rs` | A repair directly after a declaration |
 
