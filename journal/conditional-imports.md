@@ -45,7 +45,9 @@ The log has plain rows, so followers, recovery and the feed know nothing of this
 
 - **The conflict is reported at the commit, not at the part.** A repeated run from a pipe finds its receipt only after the upload, and would otherwise fail on its own rows.
 - **Two imports with the same key** both go on, and the first to commit wins. Refusing the second would block the rerun of a killed import for its timeout of 60 s.
-- **Another import without `INSERT`** into the same table conflicts even if no key is shared, because its keys are not kept. Keeping them would charge every import for the memory.
+- **Another import without `INSERT`** conflicts if the key ranges overlap, even if no key is shared, because its keys are not kept. Keeping them would charge every import for the memory.
+  At first the same table was enough, and an independent tester failed one user's import with another's in a disjoint prefix. One range per table would not do: a user with `a/` and `c/` spans one with `b/`.
+  The grants' prefixes alone would not either: a role has none. So an import keeps its lowest and highest key for each table and granted prefix.
 - **The hashes cost memory,** so their number is limited. They are in 256 tables, because one table of millions would rehash on the sequencer.
 
 ## Cost

@@ -31,6 +31,7 @@ A read is parsed once more for the check. That keeps the read path unchanged for
 | An index | Its cursor is the last examined entry, with the values and the key of a foreign row | With a prefix grant, only with `EQ` on all columns |
 | `INCR` | The error of an overflow prints the value. Without that text, 64 failing commits would still find it | Needs `READ` |
 | A unique index | The error named the other row. For an import, the key of the error itself could be another writer's | Only readable keys |
+| The size limits of a row and of a commit's after-images | A tester subtracted its own value from the length in the error, which left the length of the stored columns | The errors name only the limit, for every writer. Whether an update fits still shows; hiding that would make `UPDATE` need `READ` |
 | An unknown table | Binding fails before the check could run | The same `NOPERM` for both |
 | A feed cursor inside a transaction | It is a byte offset. From inside a value that the reader has crafted, foreign bytes decode as a row of its own table | A signature in the offset's unused bits, so the cursor's syntax stays |
 | `delete_range` in the feed | Its ends can be foreign keys | Cut to the prefix |
@@ -46,6 +47,18 @@ A read is parsed once more for the check. That keeps the read path unchanged for
 | Hash the name and the id with XXH3 | XXH3 does not resist a chosen input |
 | SHA-256 | A second hash function, on the serial replay path |
 | XXH3 with a seed from the name and a random salt of the database | Chosen. No cost over today's hash, and seed 0 keeps the stored ids of the roles |
+
+The seed first depended on the name alone. An independent tester dropped a user, created the name again without grants, and got the old `RETURN` values by a resend, because a resend is answered before the rights are checked.
+It could also close the old snapshots.
+
+| Option | Verdict |
+|---|---|
+| Check the rights before answering a resend | A committed resend would get `NOPERM` after a revocation, and the new user would still inherit fences |
+| Never reuse a name | The list of dropped names grows without bound |
+| Add the user's creation LSN to the seed | Changes the seeds of stored users, so a resend across the upgrade would apply twice |
+| Store the LSN of the last drop in a new user, and add it to the seed unless it is 0 | Chosen. It differs between any two users of one name, and stored users keep their seeds |
+
+Snapshots are not stored, so they belong to the creation LSN. Imports needed nothing: losing a grant aborts them.
 
 ## Resends
 

@@ -13,8 +13,8 @@ const MAX_USER_SNAPSHOT_COUNT: usize = 128;
 
 struct Snapshot {
     view: Arc<View>,
-    /// The user that has opened it.
-    owner: Option<String>,
+    /// The [id](Access::get_user_id) of the user that has opened it.
+    owner_id: Option<u64>,
     /// A re-seed replaces the database and removes the files of its views.
     database: Weak<Database>,
     last_use_time: Instant,
@@ -36,13 +36,14 @@ impl Snapshots {
         view: Arc<View>,
         database: &Arc<Database>,
         initial_lag: Duration,
-        owner: Option<String>,
+        owner: Option<&Access>,
     ) -> Result<u64, Error> {
         let mut snapshots = self.0.lock();
-        if let Some(name) = &owner
+        let owner_id = owner.map(Access::get_user_id);
+        if let Some(name) = owner.map(Access::get_name)
             && snapshots
                 .values()
-                .filter(|other| other.owner == owner)
+                .filter(|other| other.owner_id == owner_id)
                 .count()
                 == MAX_USER_SNAPSHOT_COUNT
         {
@@ -61,7 +62,7 @@ impl Snapshots {
             id,
             Snapshot {
                 view,
-                owner,
+                owner_id,
                 database: Arc::downgrade(database),
                 last_use_time: Instant::now(),
                 open_time: Instant::now(),
@@ -96,7 +97,7 @@ impl Snapshots {
     pub fn check_owner(&self, id: u64, access: Option<&Access>) -> Result<(), Error> {
         let is_owner = |access: &Access| {
             (self.0.lock().get(&id))
-                .is_some_and(|snapshot| snapshot.owner.as_deref() == Some(access.get_name()))
+                .is_some_and(|snapshot| snapshot.owner_id == Some(access.get_user_id()))
         };
         match access.is_none_or(is_owner) {
             true => Ok(()),

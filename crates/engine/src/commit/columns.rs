@@ -131,7 +131,11 @@ fn bind_columns<'a>(
             )));
         }
     }
-    check_row_bytes(row_bytes)?;
+    if row_bytes > MAX_ROW_BYTES {
+        return Err(Error::invalid(format_args!(
+            "the row has {row_bytes} bytes, the limit is {MAX_ROW_BYTES}"
+        )));
+    }
     columns.iter().copied().for_each(append);
     Ok(())
 }
@@ -146,17 +150,14 @@ pub fn check_row_size(row: &[u8], old_row: &[u8]) -> Result<(), Error> {
     let measure_row = |row, measure_value: fn(Value<'_>) -> usize| -> usize {
         decode_row(row).map(|column| measure_value(column.1)).sum()
     };
-    check_row_bytes(match measure_row(old_row, get_value_bytes) {
+    let row_bytes = match measure_row(old_row, get_value_bytes) {
         ..=MAX_ROW_BYTES => measure_row(row, get_value_bytes),
         _ => measure_row(row, get_unmergeable_bytes),
-    })
-}
-
-#[inline]
-fn check_row_bytes(row_bytes: usize) -> Result<(), Error> {
+    };
     if row_bytes > MAX_ROW_BYTES {
+        // `row_bytes` includes stored values, which the writer may have no right to read.
         return Err(Error::invalid(format_args!(
-            "the row has {row_bytes} bytes, the limit is {MAX_ROW_BYTES}"
+            "the updated row would exceed the limit of {MAX_ROW_BYTES} bytes"
         )));
     }
     Ok(())

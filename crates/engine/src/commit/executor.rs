@@ -133,9 +133,9 @@ impl Executor {
         }
         self.encode_records(context.catalog, slots, &batch.arena);
         if self.records.len() > MAX_REQUEST_BYTES {
+            // Their length depends on stored values, which the writer may have no right to read.
             return Err(Error::invalid(format_args!(
-                "the after-images have {} bytes, the limit is {MAX_REQUEST_BYTES}; use an import",
-                self.records.len()
+                "the after-images exceed the limit of {MAX_REQUEST_BYTES} bytes; use an import"
             )));
         }
         Ok(())

@@ -4,6 +4,7 @@
 //! view, and from then on compares each written row with the hashes of the keys. So it never waits for
 //! a lookup of all keys, and the log has only plain rows, for which replay reads nothing.
 
+mod key_ranges;
 mod unique;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,7 @@ use waybill_store::{IoMode, ReadError, TableId};
 use waybill_wal::Lsn;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use self::key_ranges::KeyRanges;
 use self::unique::Duplicate;
 use super::Span;
 use super::batch::{RowDemand, RowSlot};
@@ -34,8 +36,9 @@ pub(crate) struct PartInserts {
     slots: Vec<RowSlot>,
     /// The entries of unique indexes, each with the key of its row.
     unique_entries: Vec<(RowSlot, Span)>,
-    /// The tables in which the part may create rows without `INSERT`.
-    unchecked_tables: BTreeSet<TableId>,
+    inserted_ranges: KeyRanges,
+    /// The keys at which the part may create rows without `INSERT`.
+    unchecked_ranges: KeyRanges,
     lookup: Option<Lookup>,
 }
 
@@ -49,9 +52,16 @@ struct Lookup {
 
 impl PartInserts {
     #[inline]
-    pub(super) fn add_operation(&mut self, table: TableId, key: &[u8], action: &RowAction<'_>) {
+    pub(super) fn add_operation(
+        &mut self,
+        table: TableId,
+        grant_prefix: &[u8],
+        key: &[u8],
+        action: &RowAction<'_>,
+    ) {
         match action {
             RowAction::Insert(_) => {
+                self.inserted_ranges.add_key(table, grant_prefix, key);
                 (self.slots).push(RowSlot::new(
                     &mut self.arena,
                     table,
@@ -60,7 +70,7 @@ impl PartInserts {
                 ));
             }
             RowAction::Delete => {}
-            _ => _ = self.unchecked_tables.insert(table),
+            _ => self.unchecked_ranges.add_key(table, grant_prefix, key),
         }
     }
 
@@ -72,6 +82,8 @@ impl PartInserts {
         self.arena.capacity()
             + self.slots.capacity() * size_of::<RowSlot>()
             + self.unique_entries.capacity() * size_of::<(RowSlot, Span)>()
+            + self.inserted_ranges.get_size_bytes()
+            + self.unchecked_ranges.get_size_bytes()
     }
 
     fn iter_keys(&self) -> impl Iterator<Item = (TableId, &[u8])> {
@@ -131,7 +143,7 @@ impl PartInserts {
 enum Conflict {
     Duplicate(Duplicate),
     Row(TableId, Box<[u8]>),
-    /// The keys of that other import are not known.
+    /// Only the ranges of the keys of that other import are known.
     Import(TableId, Lsn),
 }
 
@@ -142,7 +154,8 @@ struct Guard {
     hashes: Vec<HashTable<u64>>,
     key_count: u64,
     inserted_tables: BTreeSet<TableId>,
-    unchecked_tables: BTreeSet<TableId>,
+    inserted_ranges: KeyRanges,
+    unchecked_ranges: KeyRanges,
     /// For each other open import that inserts a same key, the first such key.
     overlaps: BTreeMap<Lsn, Conflict>,
     conflict: Option<Conflict>,
@@ -211,7 +224,8 @@ impl InsertGuards {
             ),
         };
         if result.is_ok() {
-            guard.unchecked_tables.extend(&part.unchecked_tables);
+            guard.inserted_ranges.add_ranges(&part.inserted_ranges);
+            guard.unchecked_ranges.add_ranges(&part.unchecked_ranges);
         }
         self.guards.insert(import_id, guard);
         result
@@ -300,7 +314,7 @@ impl InsertGuards {
             .at_row(0, get_name(*table), key)),
             Some(&Conflict::Import(table, other_id)) => {
                 let message = format_args!(
-                    "import {other_id} has meanwhile written to table {} without INSERT, so the rows may exist; begin a new import",
+                    "import {other_id} has meanwhile written to an overlapping key range of table {} without INSERT, so the rows may exist; begin a new import",
                     Quoted(get_name(table))
                 );
                 Err(Error::new(ErrorCode::Conflict, message).at_operation(0))
@@ -318,12 +332,9 @@ impl InsertGuards {
             .iter_mut()
             .filter(|(_, guard)| guard.conflict.is_none())
         {
-            let mut tables = guard
-                .inserted_tables
-                .intersection(&finished.unchecked_tables);
-            guard.conflict = (finished.overlaps.get(id).cloned()).or(tables
-                .next()
-                .map(|&table| Conflict::Import(table, import_id)));
+            let table = (guard.inserted_ranges).find_overlapping_table(&finished.unchecked_ranges);
+            guard.conflict = (finished.overlaps.get(id).cloned())
+                .or(table.map(|table| Conflict::Import(table, import_id)));
         }
     }
 

@@ -87,15 +87,16 @@ impl ImportPart {
                 action,
             } = operations.take_operation(row_count)?;
             let encode_record = || -> Result<TableId, Error> {
+                let mut grant_prefix: &[u8] = &[];
                 if let Some(access) = &access {
                     let right = match action {
                         RowAction::Insert(_) | RowAction::PutIfAbsent(_) => Right::Insert,
                         _ => Right::Write,
                     };
-                    access.check_key(right, table_name, key)?;
+                    grant_prefix = &access.find_grant(right, table_name, key)?.prefix;
                 }
                 let table = catalog.find_table(table_name)?;
-                inserts.add_operation(table.id, key, &action);
+                inserts.add_operation(table.id, grant_prefix, key, &action);
                 row.clear();
                 let value = encode_imported_value(table, action, &mut row)?;
                 if value.is_operand() && tables_with_operands.insert(table.id) {

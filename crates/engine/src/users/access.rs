@@ -76,6 +76,11 @@ impl Access {
         &self.user.name
     }
 
+    /// Returns the LSN that created the user. Unlike its name, no later user has the same.
+    pub fn get_user_id(&self) -> Lsn {
+        self.user.created_lsn
+    }
+
     /// Returns whether a revocation has named the user after `version`.
     pub(crate) fn is_revoked_since(&self, version: Lsn) -> bool {
         self.user.revoked_lsn > version
@@ -119,10 +124,21 @@ impl Access {
     /// Fails unless [`Self::has_right`].
     #[inline]
     pub fn check_key(&self, right: Right, table: &[u8], key: &[u8]) -> Result<(), Error> {
-        match self.has_right(right, table, key) {
-            true => Ok(()),
-            false => Err(self.reject_rows(right, table)),
-        }
+        self.find_grant(right, table, key).map(drop)
+    }
+
+    /// Returns the first grant that gives the user `right` on the row with `key`, or fails.
+    #[inline]
+    pub(crate) fn find_grant(
+        &self,
+        right: Right,
+        table: &[u8],
+        key: &[u8],
+    ) -> Result<&Grant, Error> {
+        (self
+            .iter_grants(right, table)
+            .find(|grant| grant.has_key(key)))
+        .ok_or_else(|| self.reject_rows(right, table))
     }
 
     /// Fails unless one grant gives the user `right` on all of `range`.

@@ -5,7 +5,7 @@ mod access;
 mod plan;
 mod stored;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
 use waybill_protocol::Grant;
@@ -54,6 +54,9 @@ pub struct User {
     granted_lsn: Lsn,
     /// At least the LSN of every revocation and drop that has named the user.
     revoked_lsn: Lsn,
+    /// Separates its commit ids from those of earlier users with its name: the LSN of the last drop of any
+    /// user before its creation. It is 0 without such a drop, and for a user that was stored without this field.
+    id_generation: Lsn,
 }
 
 /// Recognizes the resend of a command.
@@ -78,6 +81,8 @@ pub struct UserChange {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Users {
     by_name: BTreeMap<String, Arc<User>>,
+    /// Each `id_generation` other than 0, by name. Replay needs it for each commit, so it avoids `by_name`.
+    id_generations: HashMap<Box<[u8]>, Lsn>,
     /// The LSN of the last change, or 0.
     version: Lsn,
     last_drop_lsn: Lsn,
@@ -104,8 +109,17 @@ impl Users {
     #[inline]
     pub(crate) fn get_id_seed(&self, name: Option<&[u8]>) -> u64 {
         name.map_or(0, |name| {
-            xxh3_64_with_seed(name, u128::from_le_bytes(self.salt) as u64) | 1
+            let seed = xxh3_64_with_seed(name, u128::from_le_bytes(self.salt) as u64);
+            let generation = self.id_generations.get(name);
+            generation.map_or(seed, |lsn| xxh3_64_with_seed(&lsn.to_le_bytes(), seed)) | 1
         })
+    }
+
+    fn insert_user(&mut self, user: User) {
+        if user.id_generation != 0 {
+            (self.id_generations).insert(user.name.as_bytes().into(), user.id_generation);
+        }
+        self.by_name.insert(user.name.clone(), user.into());
     }
 
     /// Applies the change that the commit at `lsn` carries.
@@ -113,9 +127,10 @@ impl Users {
         let user = &change.user;
         if user.secrets.is_empty() {
             self.by_name.remove(&user.name);
+            self.id_generations.remove(user.name.as_bytes());
             self.last_drop_lsn = lsn;
         } else {
-            self.by_name.insert(user.name.clone(), user.clone().into());
+            self.insert_user(user.clone());
         }
         if let Some((id_hash, fingerprint)) = change.command {
             if self.commands.len() >= MAX_COMMAND_RECORD_COUNT {

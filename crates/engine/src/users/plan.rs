@@ -65,6 +65,7 @@ impl Users {
                 name: name.clone(),
                 created_lsn: lsn,
                 revoked_lsn: self.last_drop_lsn,
+                id_generation: self.last_drop_lsn,
                 ..User::default()
             },
             (Some(_), UserAction::Create) => {

@@ -1,7 +1,5 @@
 //! Users in the log and in a checkpoint, as Protocol Buffers messages. A tag is never reused.
 
-use std::sync::Arc;
-
 use prost::Message;
 use waybill_protocol::{Grant, Right};
 
@@ -59,6 +57,8 @@ struct StoredUser {
     granted_lsn: u64,
     #[prost(uint64, tag = "7")]
     revoked_lsn: u64,
+    #[prost(uint64, tag = "8")]
+    id_generation: u64,
 }
 
 #[derive(Clone, Message)]
@@ -103,6 +103,7 @@ impl From<&User> for StoredUser {
             rotated_lsn: user.rotated_lsn,
             granted_lsn: user.granted_lsn,
             revoked_lsn: user.revoked_lsn,
+            id_generation: user.id_generation,
         }
     }
 }
@@ -132,6 +133,7 @@ impl TryFrom<StoredUser> for User {
             rotated_lsn: stored.rotated_lsn,
             granted_lsn: stored.granted_lsn,
             revoked_lsn: stored.revoked_lsn,
+            id_generation: stored.id_generation,
         })
     }
 }
@@ -184,19 +186,42 @@ impl TryFrom<StoredUsers> for Users {
     type Error = FormatError;
 
     fn try_from(stored: StoredUsers) -> Result<Self, FormatError> {
-        let users = (stored.users.into_iter())
-            .map(|user| Ok((user.name.clone(), Arc::new(user.try_into()?))));
         let commands = stored.commands.into_iter().map(|command| CommandRecord {
             id_hash: command.id_hash,
             fingerprint: command.fingerprint,
             lsn: command.lsn,
         });
-        Ok(Self {
-            by_name: users.collect::<Result<_, FormatError>>()?,
+        let mut users = Self {
             version: stored.version,
             last_drop_lsn: stored.last_drop_lsn,
             salt: decode_array(&stored.salt)?,
             commands: commands.collect(),
-        })
+            ..Self::default()
+        };
+        for user in stored.users {
+            users.insert_user(user.try_into()?);
+        }
+        Ok(users)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+    use super::*;
+
+    #[test]
+    fn user_stored_without_id_generation_keeps_its_id_seed() {
+        // The user "a", created at LSN 9 after a drop at LSN 8, and a salt of 16 bytes of 1.
+        let bytes = [
+            &b"\x0a\x07\x0a\x01a\x20\x09\x38\x08\x10\x09\x18\x08\x22\x10"[..],
+            &[1; 16],
+        ]
+        .concat();
+        let users = Users::try_from(StoredUsers::decode(&bytes[..]).unwrap()).unwrap();
+        assert_eq!(users.by_name["a"].created_lsn, 9);
+        let expected_seed = xxh3_64_with_seed(b"a", u64::from_le_bytes([1; 8])) | 1;
+        assert_eq!(users.get_id_seed(Some(b"a")), expected_seed);
     }
 }

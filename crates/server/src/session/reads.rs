@@ -264,12 +264,8 @@ impl Session<'_> {
         };
         self.context.check_database_is_current(&database)?;
         let lsn = view.get_lsn();
-        let snapshot_id = (self.context.snapshots).open(
-            view,
-            &database,
-            lag,
-            self.slot.client.get_user_name(),
-        )?;
+        let snapshot_id =
+            (self.context.snapshots).open(view, &database, lag, self.access.as_deref())?;
         let mut writer = self.get_writer();
         writer.begin_array(2);
         writer.write_integer(lsn);

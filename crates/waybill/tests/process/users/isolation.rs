@@ -1,7 +1,7 @@
 //! What a user learns about other rows, and what it can do to the work of other users.
 
 use super::{Fixture, assert_reply, connect_with};
-use crate::harness::{assert_contains, generate_puts, wait_until};
+use crate::harness::{Connection, assert_contains, generate_puts, wait_until};
 
 #[test]
 fn each_user_has_its_own_commit_ids() {
@@ -225,5 +225,105 @@ fn feed_ends_a_large_import_only_for_users_that_have_received_a_part() {
         }
         assert!(page_count > 1);
         assert_eq!(part_count, expected_part_count);
+    }
+}
+
+#[test]
+fn recreated_user_inherits_no_commit_id_or_snapshot() {
+    const COMMIT: &str = "COMMIT id INCR t k n 1 RETURN t k 1 n";
+    let mut fixture = Fixture::start("");
+    let mut dropped_user = fixture.connect_new_user("depot", "READ t;WRITE t");
+    assert!(dropped_user.execute(COMMIT).ends_with(" 1]"));
+    assert_eq!(dropped_user.execute("COMMIT.RESOLVE fenced"), "null");
+    let reply = dropped_user.execute("SNAPSHOT.OPEN");
+    let snapshot_id = reply.trim_end_matches(']').split_once(' ').unwrap().1;
+    fixture.admin.execute_for_number("USER.DROP - depot");
+
+    let secret = fixture.create_user("depot", "");
+    let mut user = connect_with(&fixture.primary, &secret);
+    assert_reply(&mut user, COMMIT, "NOPERM");
+    for right in ["READ", "WRITE"] {
+        (fixture.admin).execute_for_number(&format!("USER.GRANT - depot {right} t"));
+    }
+    for request in [
+        format!("READ SNAPSHOT {snapshot_id} GET t k"),
+        format!("SNAPSHOT.CLOSE {snapshot_id}"),
+    ] {
+        assert_contains(&user.execute(&request), "is not open");
+    }
+    user.execute_for_number("COMMIT fenced PUT t other 0");
+    let first_reply = user.execute(COMMIT);
+    assert!(first_reply.ends_with(" 2]"), "{first_reply}");
+
+    // Neither a later drop nor recovery changes the ids of the new user.
+    fixture.create_user("other", "");
+    fixture.admin.execute_for_number("USER.DROP - other");
+    for takes_checkpoint in [false, true] {
+        takes_checkpoint.then(|| fixture.admin.execute_for_number("DB.CHECKPOINT"));
+        fixture.restart_primary();
+        let mut user = connect_with(&fixture.primary, &secret);
+        assert_eq!(user.execute(COMMIT), first_reply);
+    }
+}
+
+#[test]
+fn oversized_update_does_not_reveal_the_row_length() {
+    let mut fixture = Fixture::start("");
+    (fixture.admin).execute_for_number("TABLE.CREATE wide hidden TEXT s TEXT");
+    let mut user = fixture.connect_new_user("depot", "WRITE wide");
+    for keyword in ["UPDATE", "MERGE"] {
+        let request = format!("COMMIT - {keyword} wide k 1 s {}", "x".repeat(4 << 20));
+        let [short_reply, long_reply] = ["1", "1234567"].map(|value| {
+            (fixture.admin).execute_for_number(&format!("COMMIT - PUT wide k 1 hidden {value}"));
+            user.execute(&request)
+        });
+        assert_contains(&short_reply, "4194304");
+        assert_eq!(short_reply, long_reply);
+    }
+}
+
+#[test]
+fn imports_in_disjoint_prefixes_do_not_conflict() {
+    let mut fixture = Fixture::start("");
+    // The prefixes interleave, so the lowest and the highest key of an import do not separate them.
+    let mut inserter = fixture.connect_new_user("first", "INSERT t PREFIX a/;INSERT t PREFIX c/");
+    let mut writer = fixture.connect_new_user(
+        "second",
+        "WRITE t PREFIX b/;WRITE t PREFIX d/;WRITE t PREFIX c/shared",
+    );
+    let stage_import = |user: &mut Connection, keyword: &str, parts: &[&str]| {
+        let id = user.execute_for_number("IMPORT.BEGIN");
+        for (index, keys) in parts.iter().enumerate() {
+            let operations = keys.split(' ').map(|key| format!(" {keyword} t {key} 0"));
+            let request = format!("IMPORT.PART {id} {index}{}", String::from_iter(operations));
+            assert_eq!(user.execute(&request), "OK");
+        }
+        format!("COMMIT - IMPORT {id} {}", parts.len())
+    };
+    for keyword in ["PUTIFABSENT", "PUT"] {
+        let keys = format!("a/{keyword} c/{keyword}");
+        let insert_commit = stage_import(&mut inserter, "INSERT", &[&keys]);
+        let other_commit = stage_import(&mut writer, keyword, &["b/1 d/1", "d/2 b/2"]);
+        writer.execute_for_number(&other_commit);
+        inserter.execute_for_number(&insert_commit);
+    }
+
+    // The only shared key is the lowest or the highest of each import, in each of its parts.
+    let lower_parts = [
+        ["c/shared1 c/shared5", "c/shared2"],
+        ["c/shared2", "c/shared5 c/shared1"],
+    ];
+    let upper_parts = [
+        ["c/shared9 c/shared5", "c/shared8"],
+        ["c/shared8", "c/shared5 c/shared9"],
+    ];
+    for (lower, upper) in lower_parts.iter().zip(&upper_parts) {
+        for (inserted, written) in [(lower, upper), (upper, lower)] {
+            let insert_commit = stage_import(&mut inserter, "INSERT", inserted);
+            let other_commit = stage_import(&mut writer, "PUTIFABSENT", written);
+            writer.execute_for_number(&other_commit);
+            assert_contains(&inserter.execute(&insert_commit), "without INSERT");
+            (fixture.admin).execute_for_number("COMMIT - DELETERANGE t c/shared c/sharee");
+        }
     }
 }
