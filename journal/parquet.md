@@ -8,5 +8,12 @@ but a reader of other programs' files would not: they choose among many encoding
 
 **Cost.** The binary grows by 2.9 MB, and a build by about two minutes of one core.
 
+**Panics.** The crate panics on some damaged files, and a release build aborts on a panic, so `catch_unwind` would work only in tests. Unwinding for the whole
+binary would change how a node fails, and a child process would need a protocol for the rows. So `waybill import` has a panic hook: while a thread decodes, it
+reports a damaged file and exits with status 1. The node then aborts the open import at its timeout, as after a kill.
+
+**Errors.** An independent tester got "Disabled feature at compile time" for Brotli, and advice to use `--encoding`, which Parquet ignores, for a binary value.
+The codecs are now checked before the first row, and both errors say what to change.
+
 **Limits.** The footer is at the end of a file, so an import from a pipe first copies it into the temporary directory.
 The tests read and write with DuckDB only. No fuzz target covers the reader.

@@ -157,7 +157,7 @@ def test_many_row_groups_keep_their_order(invoices, run_waybill):
         ("total", "0.1::DOUBLE + 0.2::DOUBLE", ValueError("line 1, column 2")),
         ("total", "0.125::DECIMAL(9,3)", ValueError("line 1, column 2")),
         ("due", "TIMESTAMP '2027-03-01 12:00:00'", ValueError("no time zone")),
-        ("customer", r"'\xff'::BLOB", ValueError("UTF-8")),
+        ("customer", r"'\xff'::BLOB", ValueError("import it into a BYTES column")),
         ("customer", "[1, 2]", ValueError("a list")),
         ("customer", "INTERVAL 1 DAY", ValueError("fits no column")),
         ("unknown", "1", ValueError("has no column")),
@@ -183,3 +183,32 @@ def test_incomplete_files_are_refused(run_waybill, tmp_path):
     assert "erase" in run_waybill("import in.parquet --ignore-unknown-fields", 1)
     run_waybill("import in.parquet --ignore-unknown-fields --erase-missing-columns")
     assert "compressed already" in run_waybill("export out.parquet.gz", 1)
+
+
+def test_unsupported_codec_is_named(run_waybill):
+    duckdb.sql("COPY (SELECT 'a' AS key) TO 'in.parquet' (COMPRESSION brotli)")
+    message = run_waybill("import in.parquet --if-exists merge", 1)
+    assert 'field "key" is compressed with BROTLI' in message
+    assert "Zstandard" in message
+
+
+def test_invalid_string_gets_no_advice_on_encodings(run_waybill):
+    duckdb.sql("COPY (SELECT 'a' AS key, 'Roth' AS customer) TO 'in.parquet' (CODEC uncompressed)")
+    with open("in.parquet", "rb") as file:
+        contents = file.read().replace(b"Roth", b"R\xf6th")
+    message = run_waybill("import - --if-exists merge", 1, contents)
+    assert "the string is not UTF-8" in message
+    assert "--encoding" not in message
+
+
+def test_damage_that_panics_the_decoder_gets_an_error(client, invoices, run_waybill, tmp_path):
+    query = "SELECT i AS key, ['a', 'b'][i % 2 + 1] AS customer FROM range(20) t(i)"
+    duckdb.sql(f"COPY ({query}) TO 'in.parquet' (CODEC uncompressed)")
+    contents = (tmp_path / "in.parquet").read_bytes()
+    # The header of the dictionary page then states 3 values instead of 2.
+    assert contents.count(b"\x4c\x15\x04") == 1
+    (tmp_path / "in.parquet").write_bytes(contents.replace(b"\x4c\x15\x04", b"\x4c\x15\x06"))
+    message = run_waybill("import in.parquet --if-exists merge", 1)
+    assert "the file is damaged" in message
+    assert "panicked" not in message
+    assert read_rows(client, invoices) == {}

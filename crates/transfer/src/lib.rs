@@ -19,7 +19,7 @@ mod values;
 use std::path::Path;
 
 pub use export::{ExportOptions, ExportReport, export_tables, read_next_page};
-pub use import::{IfExists, ImportOptions, ImportReport, import_files};
+pub use import::{IfExists, ImportOptions, ImportReport, import_files, install_parquet_panic_hook};
 pub use notation::{write_json_string, write_json_text};
 pub use overload::ignore_memory_refusal;
 pub use values::FieldValue;

@@ -10,6 +10,7 @@ mod encoder;
 mod fields;
 mod json_rows;
 mod options;
+mod parquet_panics;
 mod parquet_rows;
 mod read_ahead;
 mod reader;
@@ -33,6 +34,7 @@ use self::combined_receipts::{CombinedReceipts, read_combined_receipts};
 use self::comparison::{Comparer, Differences};
 
 pub use self::options::{IfExists, ImportOptions};
+pub use self::parquet_panics::install_parquet_panic_hook;
 use self::reader::{BatchReader, InputSummary, SharedState};
 use self::receipt::{EarlierImport, Receipt, find_earlier_imports};
 use self::source::Source;

@@ -4,9 +4,10 @@
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use parquet::basic::{ConvertedType, LogicalType, TimeUnit};
+use parquet::basic::{Compression, ConvertedType, LogicalType, TimeUnit};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader};
 use parquet::data_type::{ByteArray, DataType, Int96};
 use parquet::file::reader::{FileReader, SerializedFileReader};
@@ -14,9 +15,9 @@ use parquet::schema::types::ColumnDescriptor;
 use waybill_client::{ColumnType, Timestamp};
 
 use super::blocks::{BLOCK_BYTES, Block, encode_blocks};
-use super::decode_text;
 use super::encoder::{EncodedRows, RowEncoder, RowVec};
 use super::fields::Field;
+use super::parquet_panics::run_decoder;
 use crate::notation::{format_bytes, format_key};
 
 /// The first and the last bytes of a file.
@@ -51,13 +52,14 @@ enum Meaning {
 /// `input` is copied to a temporary file, because its description is at its end.
 pub fn read_rows(
     mut input: impl Read,
+    path: &Path,
     encoder: &RowEncoder,
     consume_rows: impl FnMut(EncodedRows) -> Result<()>,
 ) -> Result<()> {
     let mut file = tempfile::tempfile().context("cannot create a temporary file")?;
     io::copy(&mut input, &mut file).context("cannot copy the file to the temporary directory")?;
-    let file =
-        SerializedFileReader::new(file).context("the file is not Parquet, or is truncated")?;
+    let file = run_decoder(path, || SerializedFileReader::new(file))
+        .context("the file is not Parquet, or is truncated")?;
     let schema = file.metadata().file_metadata().schema_descr_ptr();
     let names = Vec::from_iter(
         schema
@@ -74,6 +76,18 @@ pub fn read_rows(
         if !fields[field_index].is_ignored(encoder.options) {
             let meaning =
                 find_meaning(column).with_context(|| format!("field {:?}", names[field_index]))?;
+            for group in file.metadata().row_groups() {
+                let codec = match group.columns().get(index).map(|chunk| chunk.compression()) {
+                    Some(Compression::BROTLI(_)) => "BROTLI",
+                    Some(Compression::LZO) => "LZO",
+                    _ => continue,
+                };
+                bail!(
+                    "field {:?} is compressed with {codec}, which an import cannot read; write the \
+                     file with Zstandard, Snappy, gzip or LZ4",
+                    names[field_index]
+                );
+            }
             columns[field_index] = Some((index, meaning));
         }
     }
@@ -86,6 +100,7 @@ pub fn read_rows(
         row_count: 0,
     };
     let create_block = || ColumnBlock {
+        path,
         fields: &fields,
         columns: &columns,
         cells: Vec::new(),
@@ -152,6 +167,7 @@ struct RowReader {
 }
 
 struct ColumnBlock<'a> {
+    path: &'a Path,
     fields: &'a [Field],
     columns: &'a [Option<(usize, Meaning)>],
     /// For each field, a cell per row, or none if it is ignored.
@@ -159,8 +175,8 @@ struct ColumnBlock<'a> {
     row_numbers: std::ops::Range<u64>,
 }
 
-impl Block<RowReader> for ColumnBlock<'_> {
-    fn read_rows(&mut self, input: &mut RowReader) -> Result<bool> {
+impl ColumnBlock<'_> {
+    fn decode_rows(&mut self, input: &mut RowReader) -> Result<bool> {
         self.row_numbers = 0..0;
         while input.remaining_count == 0 {
             if input.next_group_index == input.file.num_row_groups() {
@@ -201,6 +217,12 @@ impl Block<RowReader> for ColumnBlock<'_> {
         input.row_count += count as u64;
         self.row_numbers = input.row_count + 1 - count as u64..input.row_count + 1;
         Ok(true)
+    }
+}
+
+impl Block<RowReader> for ColumnBlock<'_> {
+    fn read_rows(&mut self, input: &mut RowReader) -> Result<bool> {
+        run_decoder(self.path, || self.decode_rows(input))
     }
 
     fn encode_rows(&mut self, encoder: &RowEncoder, output: &mut EncodedRows) -> Result<()> {
@@ -342,12 +364,12 @@ fn format_cell<'a>(
                 .join("-")
                 .into()
         }
-        (Cell::Bytes(bytes), Meaning::Text) => decode_text(bytes.data())?.into(),
+        (Cell::Bytes(bytes), Meaning::Text) => str::from_utf8(bytes.data()).context("the string is not UTF-8, which Parquet requires")?.into(),
         (Cell::Bytes(bytes), _) if field.is_key() => format_key(bytes.data()),
         (Cell::Bytes(bytes), _) if column_type == Some(ColumnType::Bytes) => {
             format_bytes(bytes.data()).into()
         }
-        (Cell::Bytes(bytes), _) => decode_text(bytes.data())?.into(),
+        (Cell::Bytes(bytes), _) => str::from_utf8(bytes.data()).context("the binary value is not UTF-8; import it into a BYTES column, or convert it to a string")?.into(),
     }))
 }
 

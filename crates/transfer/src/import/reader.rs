@@ -151,7 +151,7 @@ pub fn encode_rows(
     );
     let input = io::Cursor::new(signature).chain(input);
     let is_json = if has_signature || format == Some(Format::Parquet) {
-        parquet_rows::read_rows(input, &encoder, consume_rows).map(|()| false)?
+        parquet_rows::read_rows(input, &job.file, &encoder, consume_rows).map(|()| false)?
     } else {
         read_text_rows(input, format, &encoder, consume_rows)?
     };

@@ -7,9 +7,10 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use waybill_transfer::{ImportOptions, import_files};
+use waybill_transfer::{ImportOptions, import_files, install_parquet_panic_hook};
 
 use crate::discovery::AddressOptions;
+use crate::exit_status::{FAILURE, report_error};
 
 const FILE_TEMPLATE: &str = "{wide_bar} {bytes} of {total_bytes}, {bytes_per_sec}, {eta} left";
 const PIPE_TEMPLATE: &str = "{spinner} {bytes}, {bytes_per_sec}";
@@ -23,6 +24,10 @@ pub struct Options {
 }
 
 pub async fn run(options: Options) -> Result<ExitCode> {
+    install_parquet_panic_hook(|error| {
+        report_error(error);
+        std::process::exit(FAILURE.into())
+    });
     let client = options.nodes.connect_client().await?;
     let file_style = ProgressStyle::with_template(FILE_TEMPLATE)?;
     let bar = ProgressBar::no_length()
