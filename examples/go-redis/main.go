@@ -1,12 +1,16 @@
 // Counts the scans of the parcels on standard input, once each, across failovers. Uses go-redis.
 //
 // Usage: go mod init scans && go mod tidy && echo SP1 | go run . HOST:PORT...
+//
+// A secured cluster needs WAYBILL_TLS_CA, the path of its CA certificate, and WAYBILL_PASSWORD.
 package main
 
 import (
 	"bufio"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log"
@@ -35,12 +39,32 @@ func executeWithResend(node *redis.Client, command ...any) any {
 	}
 }
 
+// loadTLSConfig returns nil, which disables TLS, if WAYBILL_TLS_CA is not set.
+func loadTLSConfig() *tls.Config {
+	caPath := os.Getenv("WAYBILL_TLS_CA")
+	if caPath == "" {
+		return nil
+	}
+	certificates, err := os.ReadFile(caPath)
+	if err != nil {
+		log.Fatal(err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(certificates) {
+		log.Fatalf("WAYBILL_TLS_CA=%s contains no PEM certificate", caPath)
+	}
+	return &tls.Config{RootCAs: roots}
+}
+
 func connect(readsFromFollowers bool) *redis.Client {
 	return redis.NewFailoverClient(&redis.FailoverOptions{
-		MasterName:    "waybill",
-		SentinelAddrs: os.Args[1:],
-		ReplicaOnly:   readsFromFollowers,
-		ReadTimeout:   2 * time.Second,
+		MasterName:       "waybill",
+		SentinelAddrs:    os.Args[1:],
+		Password:         os.Getenv("WAYBILL_PASSWORD"),
+		SentinelPassword: os.Getenv("WAYBILL_PASSWORD"),
+		TLSConfig:        loadTLSConfig(),
+		ReplicaOnly:      readsFromFollowers,
+		ReadTimeout:      2 * time.Second,
 		// The defaults would repeat each request to a node that is down before asking the next.
 		MaxRetries:    -1,
 		DialerRetries: 1,

@@ -1,3 +1,4 @@
+import java.io.File;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Scanner;
@@ -7,8 +8,10 @@ import java.util.stream.Collectors;
 import redis.clients.jedis.BuilderFactory;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.CommandObject;
+import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.RedisSentinelClient;
+import redis.clients.jedis.SslOptions;
 import redis.clients.jedis.exceptions.JedisDataException;
 import redis.clients.jedis.exceptions.JedisException;
 
@@ -18,6 +21,9 @@ import redis.clients.jedis.exceptions.JedisException;
  *
  * <p>Usage, with redis.clients:jedis and its dependencies in CLASSPATH:
  * echo SP1 | java CountScans.java HOST:PORT...
+ *
+ * <p>A secured cluster needs WAYBILL_PASSWORD, and WAYBILL_TRUST_STORE with the path of the result
+ * of: keytool -importcert -noprompt -file ca.pem -keystore ca.jks -storetype JKS -storepass public
  */
 public final class CountScans {
   /** Sends the same command until it is answered. The id of a commit makes that safe. */
@@ -37,12 +43,24 @@ public final class CountScans {
     }
   }
 
+  /** Returns the settings that data connections and Sentinel connections both need. */
+  static DefaultJedisClientConfig.Builder createConfigBuilder() {
+    var builder = DefaultJedisClientConfig.builder().password(System.getenv("WAYBILL_PASSWORD"));
+    String trustStorePath = System.getenv("WAYBILL_TRUST_STORE");
+    if (trustStorePath != null) {
+      builder.sslOptions(SslOptions.builder().truststore(new File(trustStorePath)).build());
+    }
+    return builder;
+  }
+
   /** Takes the addresses of the nodes. */
   public static void main(String[] addresses) throws InterruptedException {
     Set<HostAndPort> nodes =
         Arrays.stream(addresses).map(HostAndPort::from).collect(Collectors.toSet());
     try (RedisSentinelClient primary =
-        RedisSentinelClient.builder().masterName("waybill").sentinels(nodes).build()) {
+        RedisSentinelClient.builder().masterName("waybill").sentinels(nodes)
+            .clientConfig(createConfigBuilder().build())
+            .sentinelClientConfig(createConfigBuilder().serverDefaultProtocol().build()).build()) {
       executeWithResend(primary, "TABLE.CREATE", "scans", "count", "INT");
       for (Scanner lines = new Scanner(System.in); lines.hasNextLine(); ) {
         String key = lines.nextLine();

@@ -1,7 +1,9 @@
 // Counts the scans of the parcels on standard input, once each, across failovers. Uses ioredis.
 // Usage: npm install && echo SP1 | node sentinel.js HOST:PORT...
+// A secured cluster needs WAYBILL_TLS_CA, the path of its CA certificate, and WAYBILL_PASSWORD.
 
 import { randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { setTimeout } from "node:timers/promises";
 import { Redis, ReplyError } from "ioredis";
@@ -10,9 +12,17 @@ const sentinels = process.argv.slice(2).map((address) => {
   const [host, port] = address.split(":");
   return { host, port: Number(port) };
 });
+const { WAYBILL_PASSWORD: password, WAYBILL_TLS_CA: caPath } = process.env;
+const tls = caPath ? { ca: readFileSync(caPath) } : undefined;
 const options = {
   name: "waybill",
   sentinels,
+  password,
+  sentinelPassword: password,
+  tls,
+  sentinelTLS: tls,
+  // Without this, data connections ignore `tls`.
+  enableTLSForSentinelMode: true,
   replyMapping: "resp3",
   // These replace a node that is frozen, cut off or demoted, although its connection stays open.
   failoverDetector: true,

@@ -1,8 +1,10 @@
 """Counts the scans of the parcels on standard input, once each, across failovers. Uses redis-py.
 
 Usage: echo SP1 | python sentinel.py HOST:PORT...
+A secured cluster needs WAYBILL_TLS_CA, the path of its CA certificate, and WAYBILL_PASSWORD.
 """
 
+import os
 import sys
 import time
 from typing import Any
@@ -29,7 +31,13 @@ def execute_with_resend(node: Redis, *command: str | int) -> Any:
 
 
 addresses = [(host, int(port)) for host, port in (text.rsplit(":", 1) for text in sys.argv[1:])]
-sentinel: Any = Sentinel(addresses, socket_timeout=2, decode_responses=True, protocol=3)
+settings: dict[str, Any] = {"socket_timeout": 2, "password": os.environ.get("WAYBILL_PASSWORD")}
+if ca_path := os.environ.get("WAYBILL_TLS_CA"):
+    settings |= {"ssl": True, "ssl_ca_certs": ca_path}
+# With sentinel_kwargs, Sentinel connections inherit no setting, not even socket_timeout.
+sentinel: Any = Sentinel(
+    addresses, sentinel_kwargs=settings, decode_responses=True, protocol=3, **settings
+)
 primary, follower = sentinel.master_for("waybill"), sentinel.slave_for("waybill")
 
 execute_with_resend(primary, "TABLE.CREATE", "scans", "count", "INT")

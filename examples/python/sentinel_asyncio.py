@@ -1,9 +1,11 @@
 """As `sentinel.py`, with the asyncio client of redis-py.
 
 Usage: echo SP1 | python sentinel_asyncio.py HOST:PORT...
+A secured cluster needs WAYBILL_TLS_CA, the path of its CA certificate, and WAYBILL_PASSWORD.
 """
 
 import asyncio
+import os
 import sys
 import time
 from typing import Any
@@ -29,7 +31,13 @@ async def execute_with_resend(node: Redis, *command: str | int) -> Any:
 
 
 async def count_scans(addresses: list[tuple[str, int]]) -> None:
-    sentinel: Any = Sentinel(addresses, socket_timeout=2, decode_responses=True, protocol=3)
+    settings: dict[str, Any] = {"socket_timeout": 2, "password": os.environ.get("WAYBILL_PASSWORD")}
+    if ca_path := os.environ.get("WAYBILL_TLS_CA"):
+        settings |= {"ssl": True, "ssl_ca_certs": ca_path}
+    # With sentinel_kwargs, Sentinel connections inherit no setting, not even socket_timeout.
+    sentinel: Any = Sentinel(
+        addresses, sentinel_kwargs=settings, decode_responses=True, protocol=3, **settings
+    )
     async with sentinel.master_for("waybill") as primary, sentinel.slave_for("waybill") as follower:
         await execute_with_resend(primary, "TABLE.CREATE", "scans", "count", "INT")
         while key := (await asyncio.to_thread(sys.stdin.readline)).strip():

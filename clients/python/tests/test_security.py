@@ -1,5 +1,6 @@
 """The client against a cluster that requires TLS and passwords."""
 
+import os
 import socket
 import subprocess
 from collections.abc import Iterator
@@ -7,7 +8,8 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import Cluster, Shipment, run_cluster
+from conftest import REPOSITORY, Cluster, Shipment, run_cluster
+from test_sentinel_examples import COMMANDS
 
 from waybill import Client, ConnectError, Scan, ServerError, Table, Transaction, WaybillError
 
@@ -137,3 +139,21 @@ def test_password_without_tls_leaves_loopback_only_with_the_option(secrets_direc
             client.create_table(SHIPMENTS)
         with Client(cluster.addresses, password="admin-secret") as client:
             client.commit(Transaction().put(SHIPMENTS, "a", Shipment()))
+
+
+@pytest.mark.parametrize("command", COMMANDS, ids=lambda command: Path(command[-1]).name)
+def test_sentinel_example_uses_tls_and_a_password(secured_cluster, secrets_directory, command):
+    key = Path(command[-1]).name
+    settings = {
+        "WAYBILL_TLS_CA": str(secrets_directory / "ca.pem"),
+        "WAYBILL_PASSWORD": "admin-secret",
+    }
+    output = subprocess.check_output(
+        [*command, *secured_cluster.addresses],
+        cwd=REPOSITORY,
+        env=os.environ | settings,
+        input=f"{key}\n",
+        text=True,
+        timeout=120,
+    )
+    assert output == f"{key} 1\n"
