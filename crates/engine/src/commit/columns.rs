@@ -157,7 +157,7 @@ pub fn check_row_size(row: &[u8], old_row: &[u8]) -> Result<(), Error> {
     if row_bytes > MAX_ROW_BYTES {
         // `row_bytes` includes stored values, which the writer may have no right to read.
         return Err(Error::invalid(format_args!(
-            "the updated row would exceed the limit of {MAX_ROW_BYTES} bytes"
+            "the updated row has too many bytes, the limit is {MAX_ROW_BYTES}"
         )));
     }
     Ok(())

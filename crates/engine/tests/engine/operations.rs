@@ -106,7 +106,7 @@ fn failed_commit_names_its_cause_and_changes_nothing() {
         ),
         (
             &format!("UPDATE t a 1 s {large_value}"),
-            "ERR operation=1 table=t key=\"a\": the updated row would exceed the limit of 4194304 bytes",
+            "ERR operation=1 table=t key=\"a\": the updated row has too many bytes, the limit is 4194304",
         ),
     ] {
         let reply = primary.execute(&format!("COMMIT - PUT t z 0 {operations}"));
