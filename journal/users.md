@@ -60,6 +60,9 @@ It could also close the old snapshots.
 
 Snapshots are not stored, so they belong to the creation LSN. Imports needed nothing: losing a grant aborts them.
 
+The receipts of `waybill import` were the last thing under the bare name: the new user could list the old one's file names, and its own import of such a file was skipped.
+Deleting them in `USER.DROP` would have erased the record of who imported what, and made that command write rows. So the same number is in their prefix, which the client now asks for.
+
 ## Resends
 
 Commit ids expire after ten minutes, so a script that is run again next week would repeat a grant that has since been revoked. The catalog therefore keeps the ids of the last 8,192 user commands.

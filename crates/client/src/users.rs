@@ -113,6 +113,15 @@ impl Client {
         skip_null(name).map(Value::into_string).transpose()
     }
 
+    /// Returns the start of the keys of this user's import receipts, or `None` for the password of a role.
+    pub async fn get_receipt_prefix(&self) -> Result<Option<String>> {
+        let mut command = Command::new("USER.WHOAMI");
+        let prefix = self
+            .execute_on_primary(command.add("RECEIPTPREFIX"))
+            .await?;
+        skip_null(prefix).map(Value::into_string).transpose()
+    }
+
     /// Creates the user unless `grace_period` is given. No node can repeat a secret, so one whose reply is lost
     /// is replaced.
     async fn request_secret(

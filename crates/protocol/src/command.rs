@@ -66,7 +66,9 @@ pub enum Command<'a> {
     ListTableSizes,
     ChangeUser(Box<UserCommand>),
     ListUsers,
-    GetUserName,
+    GetUserName {
+        is_receipt_prefix: bool,
+    },
     ListIndexes {
         table: Option<&'a [u8]>,
     },
@@ -227,7 +229,9 @@ impl<'a> Command<'a> {
             CommandKind::ListTableSizes => Self::ListTableSizes,
             CommandKind::ChangeUser => Self::ChangeUser(arguments.take_user_command()?.into()),
             CommandKind::ListUsers => Self::ListUsers,
-            CommandKind::GetUserName => Self::GetUserName,
+            CommandKind::GetUserName => Self::GetUserName {
+                is_receipt_prefix: arguments.take_if_keyword("RECEIPTPREFIX"),
+            },
             CommandKind::BeginImport => Self::BeginImport,
             CommandKind::AbortImport => Self::AbortImport {
                 import_id: arguments.take_number("import_id")?,

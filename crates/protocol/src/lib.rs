@@ -38,7 +38,5 @@ pub use request::{FramingError, Parsed, RequestParser, encode_command, encode_re
 pub use schema::{Column, LogMode, TableDefinition};
 pub use schema_command::{SCHEMA_VERSION_FIELD, SchemaAction, SchemaCommand};
 pub use sentinel::{SentinelQuery, SentinelRequest, SubscriptionChange};
-pub use users::{
-    Grant, RECEIPT_COLUMNS, RECEIPT_TABLE, Right, UserAction, UserCommand, format_receipt_prefix,
-};
+pub use users::{Grant, RECEIPT_COLUMNS, RECEIPT_TABLE, Right, UserAction, UserCommand};
 pub use value::{ColumnType, Timestamp, Value, ValueError, ValueText};

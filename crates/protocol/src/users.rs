@@ -10,7 +10,7 @@ use crate::limits::{MAX_GRANT_PREFIX_BYTES, MAX_USER_NAME_BYTES};
 use crate::{Arguments, ColumnType, Error, KeyRange, Quoted};
 
 /// The table in which `waybill import` records each imported file. A user that may write any table
-/// may create it, and may read and insert its keys from [`format_receipt_prefix`].
+/// may create it, and may read and insert the keys that start with its `USER.WHOAMI RECEIPTPREFIX`.
 pub const RECEIPT_TABLE: &str = "waybill_imports";
 /// The columns of [`RECEIPT_TABLE`].
 pub const RECEIPT_COLUMNS: [(&str, ColumnType); 4] = [
@@ -22,12 +22,6 @@ pub const RECEIPT_COLUMNS: [(&str, ColumnType); 4] = [
 
 /// The roles, the name that stock clients send without one, and the options that precede a name.
 const RESERVED_NAMES: [&str; 6] = ["admin", "write", "read", "default", "after", "version"];
-
-/// Returns the start of the keys of `user` in [`RECEIPT_TABLE`]. The keys of the roles start with the name of
-/// a table, which has no space.
-pub fn format_receipt_prefix(user: &str) -> String {
-    format!("{user} ")
-}
 
 /// What a user may do. `Write` includes `Insert`, and `Manage` includes both. None includes `Read`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, VariantArray)]

@@ -100,7 +100,7 @@ const COMMANDS: &[(&str, &str)] = &[
     ("user.list", "lists the users and their grants"),
     (
         "user.whoami",
-        "returns the user of the connection, or null for a role",
+        "[RECEIPTPREFIX]: returns the user of the connection, or null for a role",
     ),
     ("db.digest", "[AT lsn]: hashes all stored data"),
     (

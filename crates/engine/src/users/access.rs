@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use waybill_protocol::{
     Error, ErrorCode, Grant, KeyRange, Quoted, RECEIPT_COLUMNS, RECEIPT_TABLE, Right, SchemaAction,
-    SchemaCommand, format_receipt_prefix,
+    SchemaCommand,
 };
 use waybill_wal::Lsn;
 
@@ -54,7 +54,7 @@ impl Users {
         {
             grants.extend([Right::Read, Right::Insert].map(|right| Grant {
                 table: Some(RECEIPT_TABLE.into()),
-                prefix: format_receipt_prefix(&user.name).into(),
+                prefix: user.format_receipt_prefix().into(),
                 right,
             }));
         }
@@ -79,6 +79,11 @@ impl Access {
     /// Returns the LSN that created the user. Unlike its name, no later user has the same.
     pub fn get_user_id(&self) -> Lsn {
         self.user.created_lsn
+    }
+
+    /// Returns the start of the keys of the user in [`RECEIPT_TABLE`].
+    pub fn format_receipt_prefix(&self) -> String {
+        self.user.format_receipt_prefix()
     }
 
     /// Returns whether a revocation has named the user after `version`.

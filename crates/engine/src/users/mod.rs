@@ -54,9 +54,19 @@ pub struct User {
     granted_lsn: Lsn,
     /// At least the LSN of every revocation and drop that has named the user.
     revoked_lsn: Lsn,
-    /// Separates its commit ids from those of earlier users with its name: the LSN of the last drop of any
-    /// user before its creation. It is 0 without such a drop, and for a user that was stored without this field.
+    /// Separates its commit ids and receipts from those of earlier users with its name: the LSN of the last drop
+    /// of any user before its creation. It is 0 without such a drop, and for a user stored without this field.
     id_generation: Lsn,
+}
+
+impl User {
+    /// No name has a `#` or a space. The receipts of the roles start with the name of a table, which has no space.
+    fn format_receipt_prefix(&self) -> String {
+        match self.id_generation {
+            0 => format!("{} ", self.name),
+            generation => format!("{}#{generation} ", self.name),
+        }
+    }
 }
 
 /// Recognizes the resend of a command.

@@ -209,7 +209,7 @@ impl<'a> Session<'a> {
             }
             Command::ChangeUser(command) => self.change_user(command).await?,
             Command::ListUsers => self.list_users().await?,
-            Command::GetUserName => self.write_user_name(),
+            Command::GetUserName { is_receipt_prefix } => self.write_user_name(is_receipt_prefix),
             Command::BeginImport => self.submit(match self.access.clone() {
                 Some(access) => WriteRequest::BeginUserImport(access),
                 None => WriteRequest::BeginImport,

@@ -66,12 +66,12 @@ impl Session<'_> {
         Ok(())
     }
 
-    pub(super) fn write_user_name(&mut self) {
-        let access = self.access.clone();
-        write_optional(
-            &mut self.get_writer(),
-            access.as_ref().map(|access| access.get_name().as_bytes()),
-        );
+    pub(super) fn write_user_name(&mut self, is_receipt_prefix: bool) {
+        let name = self.access.as_ref().map(|access| match is_receipt_prefix {
+            true => access.format_receipt_prefix(),
+            false => access.get_name().to_owned(),
+        });
+        write_optional(&mut self.get_writer(), name.as_deref().map(str::as_bytes));
     }
 }
 

@@ -91,12 +91,9 @@ pub async fn import_files(
     let first = (&*options.table, &*options.file);
     let tables = client.list_tables().await?;
     let mut jobs = plan_jobs(&tables, first, &options.other_pairs, &options.keys)?;
-    let user = client.get_user_name().await?;
+    let receipt_prefix = client.get_receipt_prefix().await?;
     for job in &mut jobs {
-        job.receipt_prefix = user
-            .as_deref()
-            .map(waybill_protocol::format_receipt_prefix)
-            .unwrap_or_default();
+        job.receipt_prefix = receipt_prefix.clone().unwrap_or_default();
         if options.expect_rows.is_none() {
             let manifest = Manifest::read_beside(&job.file).context(NOT_IMPORTED)?;
             job.exported_row_count = manifest.map(|manifest| manifest.row_count);
@@ -116,7 +113,7 @@ pub async fn import_files(
     let open_source = |job: &Job| Source::open(&job.file).with_context(|| describe_file(job));
     let sources = jobs.iter().map(open_source).collect::<Result<Vec<_>>>()?;
     receipt::create_table(client, &tables).await?;
-    let combined_receipts = match user {
+    let combined_receipts = match receipt_prefix {
         Some(_) => CombinedReceipts::new(),
         None => read_combined_receipts(client, &tables, &jobs, options).await?,
     };

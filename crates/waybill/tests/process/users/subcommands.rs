@@ -1,5 +1,7 @@
 //! The subcommands, with the secret of a user.
 
+use waybill_client::encode_command;
+
 use super::{Fixture, connect_with};
 use crate::harness::{Output, assert_contains, build_command, run_command};
 
@@ -142,4 +144,44 @@ fn bench_divides_its_connections_among_temporary_users() {
     );
     assert_eq!(users.len(), 3);
     assert!(fixture.admin.execute("USER.LIST").ends_with(" []]"));
+}
+
+#[test]
+fn recreated_user_inherits_no_import_receipt() {
+    let mut fixture = Fixture::start("");
+    let file = fixture.secrets.write_file("rows.csv", "key,n,s\nk,1,\n");
+    let mut earlier_prefixes: Vec<String> = Vec::new();
+    for _ in 0..3 {
+        let secret = fixture.create_user_file("depot", &["write t"]);
+        for expected in ["imported", "already imported"] {
+            let output = fixture.run_as("depot", &format!("import t {file}"));
+            let stdout = output.expect_status(0).stdout;
+            assert!(stdout.starts_with(expected), "{stdout}");
+        }
+        let mut user = connect_with(&fixture.primary, &secret);
+        let prefix = user.execute("USER.WHOAMI RECEIPTPREFIX");
+        let mut scan_receipts = |prefix: &str| {
+            // The prefix has a space.
+            let words = [
+                "READ",
+                "SCAN",
+                "waybill_imports",
+                "PREFIX",
+                prefix,
+                "LIMIT",
+                "9",
+            ];
+            let mut request = Vec::new();
+            encode_command(&mut request, &words.map(str::as_bytes));
+            user.send_bytes(&request);
+            user.receive()
+        };
+        assert_eq!(scan_receipts(&prefix).matches("rows.csv").count(), 1);
+        for prefix in &earlier_prefixes {
+            assert_contains(&scan_receipts(prefix), "NOPERM");
+        }
+        earlier_prefixes.push(prefix);
+        fixture.admin.execute_for_number("USER.DROP - depot");
+    }
+    assert_eq!(earlier_prefixes[0], "depot ");
 }
