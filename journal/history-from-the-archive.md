@@ -32,8 +32,4 @@ and only `head` and `database` turn a mismatch into "wrong key"; elsewhere it is
 
 With 6.7 GB on tmpfs, one run each: a backup took 14.9 s plain and 19.7 s encrypted, and a restore 2.6 and 4.5 s.
 
-## `undo` is not built
-
-It must never overwrite a later write. A row that the bad commit left in place needs a `CHECK` of its version, and only the 16 MiB of a commit can hold those, so a nightly import could not be undone.
-That needs a version condition inside `IMPORT.PART`. Deleted rows could return through `INSERT`, but under load some row is always being recreated, and the import would conflict each time. `PUTIFABSENT` avoids that, and then
-the skipped rows must be listed from the feed after the commit. A row that was recreated and deleted again shows only in the feed too.
+`undo` has [its own entry](undo.md).

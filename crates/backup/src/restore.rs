@@ -102,13 +102,29 @@ pub async fn restore_database(
     run_pinned_restore(&restore, target, options).await
 }
 
-/// The rows of some tables whose key starts with a prefix.
+/// The rows of some tables whose key starts with one of some prefixes.
 #[derive(Clone, Debug)]
 pub struct RowSelection<'a> {
     /// The names of the tables at the restored commit.
-    pub tables: Vec<&'a str>,
-    /// Empty for all rows.
-    pub prefix: &'a [u8],
+    tables: Vec<&'a str>,
+    /// Ascending, and none starts with another.
+    prefixes: Vec<Vec<u8>>,
+}
+
+impl<'a> RowSelection<'a> {
+    /// An empty prefix selects all rows.
+    pub fn new(
+        tables: impl IntoIterator<Item = &'a str>,
+        prefixes: impl IntoIterator<Item = &'a [u8]>,
+    ) -> Self {
+        let mut prefixes = Vec::from_iter(prefixes.into_iter().map(Vec::from));
+        prefixes.sort_unstable();
+        prefixes.dedup_by(|later, earlier| later.starts_with(earlier));
+        Self {
+            tables: tables.into_iter().collect(),
+            prefixes,
+        }
+    }
 }
 
 /// As [`restore_database`], for a node that only serves reads of `selection`: its other rows are
@@ -150,9 +166,9 @@ async fn run_restore(
     let create_plan = || plan_restore(repository, target, head.position.lsn);
     // A backup may merge log objects during the listing, or before a time is looked up in them.
     let (planner, mut plan) = create_plan().or_else(|_| create_plan()).await?;
-    if let Some(RowSelection { tables, prefix }) = restore.selection {
+    if let Some(RowSelection { tables, prefixes }) = restore.selection {
         let CompleteCheckpoint { object, pin, .. } = plan.checkpoint;
-        let pin = pin.select_rows(tables, prefix, Path::new(STORE_DIRECTORY_NAME))?;
+        let pin = pin.select_rows(tables, prefixes, Path::new(STORE_DIRECTORY_NAME))?;
         plan.checkpoint = planner.add_tables(object, pin)?;
     }
     pin.raise_lsn(plan.checkpoint.object.position_lsn).await;
@@ -324,9 +340,10 @@ impl<'a> Restore<'a> {
         let path = self.directory.join(STORE_DIRECTORY_NAME);
         let (repository, file_system) = (self.repository, self.file_system);
         let mut checkpoint = None;
-        if let Some(RowSelection { prefix, .. }) = self.selection.filter(|it| !it.prefix.is_empty())
+        if let Some(RowSelection { prefixes, .. }) =
+            self.selection.filter(|it| it.prefixes != [b""])
         {
-            match download_rows(repository, complete, prefix, file_system, &path).await {
+            match download_rows(repository, complete, prefixes, file_system, &path).await {
                 Ok(rows) => checkpoint = Some(rows),
                 // Some servers refuse a range.
                 Err(error) => {

@@ -24,11 +24,11 @@ const MAX_CONCURRENT_FILE_COUNT: usize = 16;
 /// While a file is read sequentially, each request is twice as long as the last, up to this.
 const MAX_READ_AHEAD_BYTES: u64 = 4 << 20;
 
-/// Writes the rows of `complete` that start with `prefix` into `directory`, and returns their checkpoint.
+/// Writes the rows of `complete` with one of `prefixes` into `directory`, and returns their checkpoint.
 pub async fn download_rows(
     repository: &Repository,
     complete: &CompleteCheckpoint,
-    prefix: &[u8],
+    prefixes: &[Vec<u8>],
     file_system: &SharedFileSystem,
     directory: &Path,
 ) -> Result<Checkpoint> {
@@ -44,11 +44,11 @@ pub async fn download_rows(
             fetched_bytes: fetched_bytes.clone(),
         }));
         let (checkpoint, name) = (complete.pin.checkpoint.clone(), listing.name.clone());
-        let (prefix, file_system) = (prefix.to_vec(), file_system.clone());
+        let (prefixes, file_system) = (prefixes.to_vec(), file_system.clone());
         let directory = directory.to_owned();
         let copy = spawn_blocking(move || {
             let source: SharedFileSystem = Arc::new(source);
-            checkpoint.copy_file_rows(&name, &prefix, &source, &file_system, &directory)
+            checkpoint.copy_file_rows(&name, &prefixes, &source, &file_system, &directory)
         });
         (copy.await?).map_err(|error| match error {
             StorageError::Corrupt { .. } => repository.set_error_path(&object.get_path(), error),

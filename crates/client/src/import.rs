@@ -139,7 +139,7 @@ impl Import {
     }
 
     /// Adds rows that were encoded elsewhere, such as on another thread. `operations` may hold
-    /// only what the methods above add.
+    /// only what the methods above add, [`Transaction::check_version`] and [`Transaction::keep_newer`].
     pub async fn append(&mut self, operations: &Transaction) -> Result<()> {
         self.part.append(operations);
         self.send_full_part().await

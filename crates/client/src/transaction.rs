@@ -144,7 +144,23 @@ impl Transaction {
         key: impl AsRef<[u8]>,
         expected: ExpectedVersion,
     ) -> &mut Self {
-        self.add_operation("CHECK", table, key);
+        self.add_operation("CHECK", table, key)
+            .add_version(expected)
+    }
+
+    /// Only for [`Import::append`](crate::Import::append). The import leaves the row as it is, unless
+    /// it stays in the `expected` state until the commit.
+    pub fn keep_newer(
+        &mut self,
+        table: &str,
+        key: impl AsRef<[u8]>,
+        expected: ExpectedVersion,
+    ) -> &mut Self {
+        self.add_operation("KEEPNEWER", table, key)
+            .add_version(expected)
+    }
+
+    fn add_version(&mut self, expected: ExpectedVersion) -> &mut Self {
         match expected {
             ExpectedVersion::Absent => self.operations.add("0"),
             ExpectedVersion::Present => self.operations.add("*"),

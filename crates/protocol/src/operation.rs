@@ -42,6 +42,8 @@ pub enum RowAction<'a> {
     DeleteRange(&'a [u8]),
     /// Conflicts unless the row's version matches.
     Check(ExpectedVersion),
+    /// Only in an import, which then leaves the row as it is unless its version matches.
+    KeepNewer(ExpectedVersion),
     /// Conflicts unless the table has the expected columns.
     CheckColumns(ExpectedColumns),
     /// Conflicts unless the condition holds.
@@ -141,6 +143,7 @@ enum ActionKind {
     Delete,
     DeleteRange,
     Check,
+    KeepNewer,
     Require,
     If,
     Return,
@@ -178,6 +181,7 @@ impl<'a> Arguments<'a> {
             b"REQUIRE" => ActionKind::Require,
             b"IF" => ActionKind::If,
             b"RETURN" => ActionKind::Return,
+            b"KEEPNEWER" => ActionKind::KeepNewer,
             b"CHECKCOLUMNS" => {
                 let operation = self.take_columns_check();
                 return operation.map_err(|error| error.at_operation(index));
@@ -225,6 +229,7 @@ impl<'a> Arguments<'a> {
             ActionKind::Delete => RowAction::Delete,
             ActionKind::DeleteRange => RowAction::DeleteRange(self.take_key("before")?),
             ActionKind::Check => RowAction::Check(self.take_expected_version()?),
+            ActionKind::KeepNewer => RowAction::KeepNewer(self.take_expected_version()?),
             ActionKind::Require => RowAction::Require(self.take_condition()?),
             ActionKind::Return => RowAction::Return(self.take_returned_columns()?),
             ActionKind::If => {

@@ -138,6 +138,9 @@ pub(super) fn bind_action(
             before: Span::append(arena, before),
         },
         RowAction::Check(version) => BoundAction::Check(version),
+        RowAction::KeepNewer(_) => {
+            return Err(Error::invalid("KEEPNEWER is allowed only in IMPORT.PART"));
+        }
         RowAction::CheckColumns(expected) => BoundAction::CheckColumns(expected),
         RowAction::Require(condition) => BoundAction::Require {
             operand: encode_operand(table, &condition, arena)?,

@@ -4,6 +4,7 @@
 //! view, and from then on compares each written row with the hashes of the keys. So it never waits for
 //! a lookup of all keys, and the log has only plain rows, for which replay reads nothing.
 
+mod checks;
 mod key_ranges;
 mod unique;
 
@@ -16,6 +17,8 @@ use waybill_store::{IoMode, ReadError, TableId};
 use waybill_wal::Lsn;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+pub(super) use self::checks::NewerRows;
+use self::checks::{CheckedRows, OnChange, RowCheck, reject_changed_table, reject_newer_rows};
 use self::key_ranges::KeyRanges;
 use self::unique::Duplicate;
 use super::Span;
@@ -36,9 +39,12 @@ pub(crate) struct PartInserts {
     slots: Vec<RowSlot>,
     /// The entries of unique indexes, each with the key of its row.
     unique_entries: Vec<(RowSlot, Span)>,
+    checks: Vec<RowCheck>,
+    checked_ranges: KeyRanges,
     inserted_ranges: KeyRanges,
     /// The keys at which the part may create rows without `INSERT`.
     unchecked_ranges: KeyRanges,
+    deleted_ranges: KeyRanges,
     lookup: Option<Lookup>,
 }
 
@@ -69,21 +75,34 @@ impl PartInserts {
                     RowDemand::Version,
                 ));
             }
-            RowAction::Delete => {}
+            RowAction::Delete => self.deleted_ranges.add_key(table, grant_prefix, key),
+            &RowAction::Check(version) => {
+                self.checked_ranges.add_key(table, grant_prefix, key);
+                self.add_check((table, key), version, OnChange::Conflict);
+            }
+            &RowAction::KeepNewer(version) => {
+                self.checked_ranges.add_key(table, grant_prefix, key);
+                // The commit may log the row again.
+                self.unchecked_ranges.add_key(table, grant_prefix, key);
+                self.add_check((table, key), version, OnChange::KeepNewer);
+            }
             _ => self.unchecked_ranges.add_key(table, grant_prefix, key),
         }
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.slots.is_empty() && self.unique_entries.is_empty()
+        self.slots.is_empty() && self.unique_entries.is_empty() && self.checks.is_empty()
     }
 
     pub(super) fn get_size_bytes(&self) -> usize {
         self.arena.capacity()
             + self.slots.capacity() * size_of::<RowSlot>()
+            + self.checks.capacity() * size_of::<RowCheck>()
             + self.unique_entries.capacity() * size_of::<(RowSlot, Span)>()
             + self.inserted_ranges.get_size_bytes()
             + self.unchecked_ranges.get_size_bytes()
+            + self.checked_ranges.get_size_bytes()
+            + self.deleted_ranges.get_size_bytes()
     }
 
     fn iter_keys(&self) -> impl Iterator<Item = (TableId, &[u8])> {
@@ -100,14 +119,17 @@ impl PartInserts {
         });
     }
 
-    fn look_up_conflict(&self, view: &View) -> Result<Option<Conflict>, ReadError> {
+    fn look_up_conflict(&mut self, view: &View) -> Result<Option<Conflict>, ReadError> {
         // The sequencer refuses a part whose table is dropped.
         for (table, key) in self.iter_keys().filter(|(table, _)| view.has_table(*table)) {
             if view.get(table, key, IoMode::Blocking)?.is_some() {
                 return Ok(Some(Conflict::Row(table, key.into())));
             }
         }
-        Ok(self.look_up_duplicate(view)?.map(Conflict::Duplicate))
+        match self.look_up_duplicate(view)? {
+            Some(duplicate) => Ok(Some(Conflict::Duplicate(duplicate))),
+            None => self.look_up_checked_rows(view),
+        }
     }
 
     /// Forgets the unique entries, before they are derived for other indexes.
@@ -145,17 +167,29 @@ enum Conflict {
     Row(TableId, Box<[u8]>),
     /// Only the ranges of the keys of that other import are known.
     Import(TableId, Lsn),
+    ChangedRow(TableId, Box<[u8]>),
+    /// With the cause, which names no rows.
+    ChangedTable(TableId, &'static str),
+    TooManyNewerRows,
+}
+
+/// The hashes of some keys. Among 16 million, another key has an equal one with a probability of 1e-12.
+#[derive(Default)]
+struct KeySet {
+    hashes: Vec<HashTable<u64>>,
+    tables: BTreeSet<TableId>,
 }
 
 /// What is known about the rows that one open import creates.
 #[derive(Default)]
 struct Guard {
-    /// Of the inserted keys. Among 16 million, a written row has an equal one with a probability of 1e-12.
-    hashes: Vec<HashTable<u64>>,
+    inserted_keys: KeySet,
+    checks: CheckedRows,
     key_count: u64,
-    inserted_tables: BTreeSet<TableId>,
+    checked_ranges: KeyRanges,
     inserted_ranges: KeyRanges,
     unchecked_ranges: KeyRanges,
+    deleted_ranges: KeyRanges,
     /// For each other open import that inserts a same key, the first such key.
     overlaps: BTreeMap<Lsn, Conflict>,
     conflict: Option<Conflict>,
@@ -171,9 +205,9 @@ fn hash_key(table: TableId, key: &[u8]) -> u64 {
     xxh3_64_with_seed(key, xxh3_64(&table.to_le_bytes()))
 }
 
-impl Guard {
+impl KeySet {
     fn has_key(&self, table: TableId, key: &[u8]) -> bool {
-        self.inserted_tables.contains(&table) && {
+        self.tables.contains(&table) && {
             let hash = hash_key(table, key);
             (self.hashes[get_shard_index(hash)].find(hash, |&other| other == hash)).is_some()
         }
@@ -181,11 +215,10 @@ impl Guard {
 
     fn add_key(&mut self, table: TableId, key: &[u8]) {
         self.hashes.resize_with(SHARD_COUNT, HashTable::new);
-        self.inserted_tables.insert(table);
+        self.tables.insert(table);
         let hash = hash_key(table, key);
         let shard = &mut self.hashes[get_shard_index(hash)];
         (shard.entry(hash, |&other| other == hash, |&other| other)).or_insert(hash);
-        self.key_count += 1;
     }
 }
 
@@ -204,7 +237,7 @@ impl InsertGuards {
         self.key_count > 0
     }
 
-    /// Changes nothing if it fails. An existing row fails only the commit, so that a client handles it
+    /// Adds no inserted key if it fails. An existing row fails only the commit, so that a client handles it
     /// like any other conflict.
     pub fn add_part(
         &mut self,
@@ -226,6 +259,8 @@ impl InsertGuards {
         if result.is_ok() {
             guard.inserted_ranges.add_ranges(&part.inserted_ranges);
             guard.unchecked_ranges.add_ranges(&part.unchecked_ranges);
+            guard.checked_ranges.add_ranges(&part.checked_ranges);
+            guard.deleted_ranges.add_ranges(&part.deleted_ranges);
         }
         self.guards.insert(import_id, guard);
         result
@@ -243,7 +278,7 @@ impl InsertGuards {
             return Ok(());
         }
         let (added_count, max_count) = (
-            (part.slots.len() + 2 * part.unique_entries.len()) as u64,
+            (part.slots.len() + part.checks.len() + 2 * part.unique_entries.len()) as u64,
             memory_limit_bytes / MEMORY_BYTES_PER_KEY,
         );
         if self.key_count + added_count > max_count {
@@ -252,10 +287,14 @@ impl InsertGuards {
                 false => ErrorCode::TryAgain,
             };
             let message = format_args!(
-                "the open imports may INSERT {max_count} rows together, one per {MEMORY_BYTES_PER_KEY} bytes of --memory-limit; an entry of a unique index counts as two"
+                "the open imports may INSERT {max_count} rows together, one per {MEMORY_BYTES_PER_KEY} bytes of --memory-limit; a guarded row counts as one, and an entry of a unique index as two"
             );
             return Err(Error::new(code, message));
         }
+        guard.key_count += added_count;
+        self.key_count += added_count;
+        let lookup_lsn = (part.lookup.as_ref()).map_or(0, |lookup| lookup.lsn);
+        guard.conflict = guard.checks.add_part(part, lookup_lsn, recent_writes)?;
         for (&other_id, other) in self
             .guards
             .iter_mut()
@@ -264,7 +303,7 @@ impl InsertGuards {
             if !other.overlaps.contains_key(&import_id)
                 && let Some((table, key)) = part
                     .iter_keys()
-                    .find(|&(table, key)| other.has_key(table, key))
+                    .find(|&(table, key)| other.inserted_keys.has_key(table, key))
             {
                 let conflict = Conflict::Row(table, key.into());
                 guard.overlaps.insert(other_id, conflict.clone());
@@ -272,27 +311,28 @@ impl InsertGuards {
             }
         }
         part.iter_keys()
-            .for_each(|(table, key)| guard.add_key(table, key));
+            .for_each(|(table, key)| guard.inserted_keys.add_key(table, key));
         self.add_unique_entries((import_id, guard), part);
-        self.key_count += added_count;
         Ok(())
     }
 
-    /// Records that a commit has left a row with `key`.
-    pub fn record_write(&mut self, table: TableId, key: &[u8]) {
-        for guard in self.guards.values_mut() {
-            if guard.conflict.is_none() && guard.has_key(table, key) {
-                guard.conflict = Some(Conflict::Row(table, key.into()));
-            }
+    /// Records that a commit has written `row` under `key`, or has deleted that row.
+    pub fn record_write(&mut self, table: TableId, key: &[u8], row: Option<&[u8]>) {
+        for guard in (self.guards.values_mut()).filter(|guard| guard.conflict.is_none()) {
+            guard.conflict = match row.is_some() && guard.inserted_keys.has_key(table, key) {
+                true => Some(Conflict::Row(table, key.into())),
+                false => guard.checks.record_write(table, key, row),
+            };
         }
     }
 
-    /// Fails if the import must not commit.
+    /// Fails if the import must not commit, alone or with the other operations of its commit.
     pub fn check_import(
         &self,
         import_id: Lsn,
         catalog: &Catalog,
         access: Option<&crate::Access>,
+        has_operations: bool,
     ) -> Result<(), Error> {
         let get_name = |id| {
             catalog
@@ -300,12 +340,21 @@ impl InsertGuards {
                 .map_or("", |table| &table.name)
                 .as_bytes()
         };
-        match self
-            .guards
-            .get(&import_id)
-            .and_then(|guard| guard.conflict.as_ref())
-        {
+        let conflict = self.guards.get(&import_id).and_then(|guard| {
+            let checks = &guard.checks;
+            (guard.conflict.clone())
+                .or_else(|| checks.find_commit_conflict(import_id, catalog, has_operations))
+        });
+        match conflict.as_ref() {
             None => Ok(()),
+            Some(Conflict::ChangedRow(table, key)) => {
+                let error = Error::new(ErrorCode::Conflict, "the row has another version");
+                Err(error.at_row(0, get_name(*table), key))
+            }
+            Some(Conflict::ChangedTable(table, cause)) => {
+                Err(reject_changed_table(get_name(*table), cause))
+            }
+            Some(Conflict::TooManyNewerRows) => Err(reject_newer_rows()),
             Some(Conflict::Duplicate(duplicate)) => Err(duplicate.create_error(catalog, access)),
             Some(Conflict::Row(table, key)) => Err(Error::new(
                 ErrorCode::Conflict,
@@ -333,8 +382,16 @@ impl InsertGuards {
             .filter(|(_, guard)| guard.conflict.is_none())
         {
             let table = (guard.inserted_ranges).find_overlapping_table(&finished.unchecked_ranges);
+            let checked_table = [
+                &finished.inserted_ranges,
+                &finished.unchecked_ranges,
+                &finished.deleted_ranges,
+            ]
+            .into_iter()
+            .find_map(|ranges| guard.checked_ranges.find_overlapping_table(ranges));
             guard.conflict = (finished.overlaps.get(id).cloned())
-                .or(table.map(|table| Conflict::Import(table, import_id)));
+                .or(table.map(|table| Conflict::Import(table, import_id)))
+                .or(checked_table.map(|table| Conflict::ChangedTable(table, "another import")));
         }
     }
 

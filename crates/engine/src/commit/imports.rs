@@ -14,7 +14,7 @@ use super::columns::{
 };
 use super::completion::OutcomeSender;
 use super::import_entries::encode_imported_entries;
-use super::import_inserts::{InsertGuards, PartInserts};
+use super::import_inserts::{InsertGuards, NewerRows, PartInserts};
 use super::recent_writes::RecentWrites;
 use super::{Completion, Outcome, SequencerInput};
 use crate::Access;
@@ -86,17 +86,28 @@ impl ImportPart {
                 key,
                 action,
             } = operations.take_operation(row_count)?;
-            let encode_record = || -> Result<TableId, Error> {
+            let encode_record = || -> Result<(), Error> {
                 let mut grant_prefix: &[u8] = &[];
                 if let Some(access) = &access {
-                    let right = match action {
-                        RowAction::Insert(_) | RowAction::PutIfAbsent(_) => Right::Insert,
-                        _ => Right::Write,
+                    let rights: &[_] = match action {
+                        RowAction::Insert(_) | RowAction::PutIfAbsent(_) => &[Right::Insert],
+                        RowAction::Check(_) => &[Right::Read],
+                        RowAction::KeepNewer(_) => &[Right::Read, Right::Write],
+                        _ => &[Right::Write],
                     };
-                    grant_prefix = &access.find_grant(right, table_name, key)?.prefix;
+                    for &right in rights {
+                        grant_prefix = &access.find_grant(right, table_name, key)?.prefix;
+                    }
                 }
                 let table = catalog.find_table(table_name)?;
                 inserts.add_operation(table.id, grant_prefix, key, &action);
+                if let RowAction::Check(_) = action {
+                    return Ok(());
+                }
+                tables.insert(table.id);
+                if let RowAction::KeepNewer(_) = action {
+                    return Ok(());
+                }
                 row.clear();
                 let value = encode_imported_value(table, action, &mut row)?;
                 if value.is_operand() && tables_with_operands.insert(table.id) {
@@ -108,10 +119,9 @@ impl ImportPart {
                     value,
                 }
                 .encode(&mut records);
-                Ok(table.id)
+                Ok(())
             };
-            tables
-                .insert(encode_record().map_err(|error| error.at_row(row_count, table_name, key))?);
+            encode_record().map_err(|error| error.at_row(row_count, table_name, key))?;
             row_count += 1;
         }
         let mut part = Self {
@@ -201,7 +211,7 @@ fn encode_imported_value<'a>(
         RowAction::Delete => EntryValue::Delete,
         _ => {
             return Err(Error::invalid(
-                "an import allows only PUT, PUTIFABSENT, INSERT, MERGE, FILL and DELETE",
+                "an import allows only PUT, PUTIFABSENT, INSERT, MERGE, FILL, DELETE, CHECK and KEEPNEWER",
             ));
         }
     })
@@ -540,6 +550,12 @@ impl OpenImports {
                 "part_count is {part_count}, but import {import_id} has {actual} parts"
             ))),
         }
+    }
+
+    /// Returns the rows that a commit must log above the `import` that it publishes.
+    #[inline]
+    pub(super) fn get_newer_rows(&self, import: Option<ChainSummary>) -> Option<&NewerRows> {
+        self.insert_guards.get_newer_rows(import?.first_lsn)
     }
 
     /// Closes an import whose commit frame was logged.

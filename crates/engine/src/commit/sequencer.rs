@@ -561,6 +561,7 @@ impl Sequencer {
                 import_id,
                 &self.catalog,
                 batch.get_access(),
+                !transaction.operations.is_empty(),
             )?;
             let staged = input.import_stager.find_staged_import(import_id);
             let (summary, view) = staged.expect("the commit has waited for the staging");
@@ -577,6 +578,9 @@ impl Sequencer {
             max_work_bytes: MAX_WORK_BYTES,
         };
         self.executor.execute(&context, transaction)?;
+        if let Some(rows) = self.imports.get_newer_rows(header.import) {
+            self.executor.append_records(&rows.encode_records());
+        }
         (self
             .executor
             .iter_range_deleted_tables(&batch.rows[transaction.rows.clone()]))
@@ -599,15 +603,20 @@ impl Sequencer {
             );
         }
         if let Some((summary, view)) = header.import.zip(import) {
-            self.imports.finish(summary.first_lsn);
             self.recent_writes.record_import(view, commit_lsn);
+            if let Some(rows) = self.imports.get_newer_rows(header.import) {
+                rows.record_effects(first_lsn, commit_lsn, &mut self.recent_writes);
+            }
+            self.imports.finish(summary.first_lsn);
         }
         if self.imports.insert_guards.has_keys() {
             let slots = &batch.rows[transaction.rows.clone()];
-            let rows = self.executor.iter_written_rows(slots, &batch.arena);
-            for slot in rows.filter_map(|(index, row)| row.and(Some(&slots[index]))) {
-                (self.imports.insert_guards)
-                    .record_write(slot.table, slot.key.get_bytes(&batch.arena));
+            let (guards, arena) = (&mut self.imports.insert_guards, &batch.arena);
+            for range in self.executor.iter_deleted_ranges(slots, arena) {
+                guards.record_range_delete(range.start.0, range.start.1, range.end.1);
+            }
+            for (index, row) in self.executor.iter_written_rows(slots, arena) {
+                guards.record_write(slots[index].table, slots[index].key.get_bytes(arena), row);
             }
         }
         self.executor.record_effects(

@@ -9,6 +9,7 @@ mod expiry;
 mod followers;
 mod forged_rows;
 mod harness;
+mod import_checks;
 mod imports;
 mod large_rows;
 mod log_damage;

@@ -50,10 +50,8 @@ pub async fn run(mut options: Options) -> Result<ExitCode> {
     let target = RestoreTarget::new(options.lsn, options.time);
     let spool_directory = options.spool_directory.unwrap_or_else(std::env::temp_dir);
     let export = async {
-        let selection = RowSelection {
-            tables: options.export.iter_tables().collect(),
-            prefix: options.export.get_prefix().as_bytes(),
-        };
+        let prefix = options.export.get_prefix().as_bytes();
+        let selection = RowSelection::new(options.export.iter_tables(), [prefix]);
         let state = ArchivedState::open(&repository, target, &selection, &spool_directory).await?;
         options.export.archived_lsn = Some(state.commit_lsn);
         write_tables(&state.client, &options.export).await

@@ -15,6 +15,7 @@ pub mod restore;
 pub mod serve;
 pub mod status;
 pub mod tail;
+pub mod undo;
 pub mod user;
 pub mod verify;
 pub mod wal;
@@ -54,6 +55,8 @@ pub enum Command {
     Backup(backup::Options),
     /// Create a new primary from a backup, at any LSN or time.
     Restore(restore::Options),
+    /// Revert one commit or import from a backup, without overwriting later writes.
+    Undo(undo::Options),
     /// Replace the damaged files of a stopped node, with the help of the other nodes.
     Repair(repair::Options),
     /// Compare the digests of all nodes at one LSN, also under load.
@@ -82,6 +85,7 @@ impl Command {
             Self::Tail(options) => run_to_completion(tail::run(options)),
             Self::Backup(options) => run_to_completion(backup::run(options)),
             Self::Restore(options) => run_to_completion(restore::run(options)),
+            Self::Undo(options) => run_to_completion(undo::run(options)),
             Self::Repair(options) => run_to_completion(repair::run(options)),
             Self::Verify(options) => run_to_completion(verify::run(options)),
             Self::Bench(options) => run_to_completion(bench::run(options)),

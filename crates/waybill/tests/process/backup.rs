@@ -15,6 +15,7 @@ mod resumed_restores;
 mod retention;
 mod second_restores;
 mod sources;
+mod undo;
 
 use std::fs;
 use std::time::SystemTime;

@@ -116,7 +116,8 @@ fn list_guarded_keys<'a>(entry: IndexEntry<'a>, buffer: &'a mut Vec<u8>) -> [&'a
 
 impl Guard {
     fn has_other_owner(&self, index: TableId, [values, owned_values]: [&[u8]; 2]) -> bool {
-        self.has_key(index, values) && !self.has_key(index, owned_values)
+        let keys = &self.inserted_keys;
+        keys.has_key(index, values) && !keys.has_key(index, owned_values)
     }
 }
 
@@ -140,7 +141,8 @@ impl InsertGuards {
                     other.overlaps.insert(import_id, create_conflict());
                 }
             }
-            keys.into_iter().for_each(|key| guard.add_key(index, key));
+            keys.into_iter()
+                .for_each(|key| guard.inserted_keys.add_key(index, key));
         }
     }
 

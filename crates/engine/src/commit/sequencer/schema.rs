@@ -60,6 +60,7 @@ impl Sequencer {
             SchemaChange::ExpireRows(table, lsn) => {
                 self.announce_blind_change(input, [table].into());
                 self.recent_writes.record_expiry(table, lsn);
+                self.imports.insert_guards.record_expiry(table, lsn);
             }
             SchemaChange::CreateIndex(table, ref mut index) => {
                 index.status.state = self.choose_initial_state(input, table);

@@ -15,22 +15,14 @@ use super::{FetchedPage, Options, PageSource, QUEUE_CAPACITY, choose_selection_i
 
 const CHANGE_LIMIT: u32 = 10_000;
 
-pub async fn open_archive(repository: &Repository, options: &Options) -> Result<PageSource> {
+pub(super) async fn open_archive(repository: &Repository, options: &Options) -> Result<PageSource> {
     let history_start = (options.after.map(|cursor| HistoryStart::Lsn(cursor.lsn)))
         .or(options.since.map(HistoryStart::Time))
         .unwrap_or(HistoryStart::Oldest);
     let selection_id = choose_selection_id(options)?;
     let tables = options.tables.iter().filter(|_| selection_id.is_some());
-    let request = Arc::new(FeedRequest {
-        cursor: None,
-        epoch_id: None,
-        change_limit: CHANGE_LIMIT,
-        wait_timeout: Duration::ZERO,
-        filter: FeedFilter::new(tables.map(|table| (table.as_bytes(), options.prefix.as_bytes()))),
-        includes_epoch: true,
-        includes_types: true,
-        includes_users: true,
-    });
+    let filter = FeedFilter::new(tables.map(|table| (table.as_bytes(), options.prefix.as_bytes())));
+    let request = Arc::new(create_request(filter));
     let history = History::open(repository, history_start).await?;
     let (after, tables) = (options.after, options.tables.clone());
     let (start_sender, start) = oneshot::channel();
@@ -74,6 +66,31 @@ pub async fn open_archive(repository: &Repository, options: &Options) -> Result<
     })
 }
 
+pub fn create_request(filter: FeedFilter) -> FeedRequest {
+    FeedRequest {
+        cursor: None,
+        epoch_id: None,
+        change_limit: CHANGE_LIMIT,
+        wait_timeout: Duration::ZERO,
+        filter,
+        includes_epoch: true,
+        includes_types: true,
+        includes_users: true,
+    }
+}
+
+/// Returns the page after `cursor`, and advances that. It blocks on the repository.
+pub fn read_page(
+    history: &mut History,
+    request: &Arc<FeedRequest>,
+    cursor: &mut FeedCursor,
+) -> Result<FeedPage> {
+    let start = *cursor;
+    let (end, reply) = encode_feed_page(request, start, |sink| history.read_page(start, sink))?;
+    *cursor = end;
+    Ok(FeedPage::split_reply(&reply.into())?.1)
+}
+
 fn send_pages(
     history: &mut History,
     request: &Arc<FeedRequest>,
@@ -82,11 +99,8 @@ fn send_pages(
 ) -> Result<()> {
     let mut cursor = FeedCursor::After(after_lsn);
     while cursor != FeedCursor::After(history.end_lsn) {
-        let reply;
-        (cursor, reply) =
-            encode_feed_page(request, cursor, |sink| history.read_page(cursor, sink))?;
         let page = FetchedPage {
-            page: FeedPage::split_reply(&reply.into())?.1,
+            page: read_page(history, request, &mut cursor)?,
             end_lsn: matches!(cursor, FeedCursor::After(_)).then(|| cursor.get_lsn()),
             epoch_id: history.find_epoch_id(cursor.get_lsn())?,
         };

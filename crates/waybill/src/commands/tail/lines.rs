@@ -1,4 +1,4 @@
-//! The lines that `waybill tail` prints.
+//! The lines that `waybill tail` and `waybill undo` print.
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
@@ -13,7 +13,7 @@ type ColumnTypes = [(String, ColumnType)];
 
 /// Prints the selected changes. Each line waits for the next one or for the end of its
 /// transaction, because only that shows whether it is the transaction's last.
-pub struct LineWriter<'a, W> {
+pub(super) struct LineWriter<'a, W> {
     output: W,
     /// Empty for all tables.
     tables: &'a [String],
@@ -190,6 +190,32 @@ pub fn append_snapshot_row(
         .add_integer("version", Some(row.version))
         .add_values(values, &table.columns)
         .map(drop)
+}
+
+/// Appends the line of a row with its old and its current image, each with the columns of its time.
+pub fn append_comparison(
+    output: &mut Vec<u8>,
+    key: &[u8],
+    (action, reason): (&str, Option<&str>),
+    images: [(Option<&Row>, &TableDefinition); 2],
+) -> Result<()> {
+    output.extend_from_slice(br#"{"table":"#);
+    write_json_string(output, &images[0].1.name);
+    let mut members = Members(output);
+    members.add_key("key", key).add_text("action", action);
+    reason.inspect(|reason| _ = members.add_text("reason", reason));
+    for (name, (row, table)) in ["old", "current"].into_iter().zip(images) {
+        let output = members.begin_member(name);
+        let Some(row) = row else {
+            output.extend_from_slice(b"null");
+            continue;
+        };
+        write!(output, r#"{{"version":{}"#, row.version)?;
+        let values = (row.columns.iter()).map(|(name, value)| (&name[..], Some(&value[..])));
+        members.add_values(values, &table.columns)?.0.push(b'}');
+    }
+    output.extend_from_slice(b"}\n");
+    Ok(())
 }
 
 /// Appends to an open JSON object that has at least one member.

@@ -1,8 +1,8 @@
 //! `waybill tail`
 
-mod archive;
+pub mod archive;
 mod cursor;
-mod lines;
+pub mod lines;
 mod snapshot;
 
 use std::io::{self, BufWriter, Write};

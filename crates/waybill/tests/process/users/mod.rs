@@ -5,6 +5,7 @@ mod life_cycle;
 mod rights;
 mod sharing;
 mod subcommands;
+mod undo;
 
 use crate::harness::{Connection, Disk, Node, PASSWORD_SUFFIX, Secrets, wait_until};
 

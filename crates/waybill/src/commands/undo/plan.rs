@@ -1,0 +1,190 @@
+//! The changed rows, and what is to happen to each. Values are not held: the two databases have them.
+
+use std::collections::{BTreeMap, HashSet};
+use std::fmt;
+
+use anyhow::Result;
+use waybill_client::{Client, ColumnValue, Lsn, Query, Row, TableDefinition};
+
+use crate::archived_state::ArchivedState;
+
+pub const BATCH_ROW_COUNT: usize = 1000;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    /// The row has its old values.
+    Unchanged,
+    Revert {
+        /// The current version, or 0 for an absent row.
+        version: Lsn,
+        had_row: bool,
+        /// Whether another reverted row has one of its old values in a unique index.
+        takes_unique_value: bool,
+    },
+    Conflict(Reason),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reason {
+    Written,
+    Expired,
+    Duplicate,
+    TableDropped,
+}
+
+pub struct PlannedRow {
+    /// The lowest version that the row had before or through the commit.
+    pub min_version: Lsn,
+    pub is_written_later: bool,
+    pub verdict: Verdict,
+}
+
+pub struct TablePlan {
+    /// As it was before the commit.
+    pub definition: TableDefinition,
+    /// The present name of each of those columns, unless it is dropped.
+    pub current_names: Vec<Option<String>>,
+    pub rows: BTreeMap<Box<[u8]>, PlannedRow>,
+    /// Later commits have expired the versions below this.
+    pub expiry_lsn: Lsn,
+    pub is_dropped: bool,
+    /// The rows that were to be recreated when a later write of them was seen.
+    pub withdrawn_keys: Vec<Box<[u8]>>,
+}
+
+impl TablePlan {
+    pub fn new(definition: TableDefinition) -> Self {
+        let names = definition.columns.iter();
+        Self {
+            current_names: names.map(|(name, _)| Some(name.clone())).collect(),
+            definition,
+            rows: BTreeMap::new(),
+            expiry_lsn: 0,
+            is_dropped: false,
+            withdrawn_keys: Vec::new(),
+        }
+    }
+
+    pub fn add_row(&mut self, key: &[u8], versions: [Option<Lsn>; 2]) {
+        let row = self.rows.entry(key.into()).or_insert(PlannedRow {
+            min_version: Lsn::MAX,
+            is_written_later: false,
+            verdict: Verdict::Unchanged,
+        });
+        row.min_version = (versions.into_iter().flatten()).fold(row.min_version, Lsn::min);
+    }
+
+    /// Returns the values of `old_row` under the present names, without those of dropped columns.
+    pub fn list_old_values<'a>(&'a self, old_row: &'a Row) -> Vec<(&'a str, ColumnValue<'a>)> {
+        // A row has its columns in the order of the definition.
+        let mut names = self.definition.columns.iter().zip(&self.current_names);
+        let values = old_row.columns.iter().filter_map(|(name, value)| {
+            let (_, current_name) = names.find(|(column, _)| column.0 == *name)?;
+            Some((current_name.as_deref()?, ColumnValue::Bytes(value)))
+        });
+        values.collect()
+    }
+
+    /// Returns the keys of the rows whose verdict is selected, in batches.
+    pub fn list_batches(&self, is_selected: impl Fn(Verdict) -> bool) -> Vec<Vec<&[u8]>> {
+        let rows = self.rows.iter().filter(|(_, row)| is_selected(row.verdict));
+        let keys = Vec::from_iter(rows.map(|(key, _)| &**key));
+        keys.chunks(BATCH_ROW_COUNT).map(Vec::from).collect()
+    }
+
+    /// Returns the row of each of `keys` in the database of `client`.
+    pub async fn read_rows(&self, client: &Client, keys: &[&[u8]]) -> Result<Vec<Option<Row>>> {
+        read_rows(client, keys.iter().map(|&it| (&*self.definition.name, it))).await
+    }
+}
+
+pub struct Plan {
+    /// The commit to revert.
+    pub lsn: Lsn,
+    pub old_state: ArchivedState,
+    pub tables: BTreeMap<String, TablePlan>,
+    /// The versions that the commit has given to rows. No other commit has any of them.
+    pub versions: HashSet<Lsn>,
+    /// The size of the keys and old values of the rows to revert.
+    pub revert_bytes: usize,
+    /// Whether a change since the verdicts has had an effect on them that only the rows can show.
+    pub has_outdated_verdicts: bool,
+}
+
+#[derive(Default)]
+pub struct RowCounts {
+    pub revert_count: u64,
+    pub conflict_count: u64,
+    deletion_count: u64,
+    unchanged_count: u64,
+}
+
+impl fmt::Display for RowCounts {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "{} rows restored, {} deleted, {} skipped, {} already as before",
+            self.revert_count - self.deletion_count,
+            self.deletion_count,
+            self.conflict_count,
+            self.unchanged_count
+        )
+    }
+}
+
+impl Plan {
+    pub fn new(lsn: Lsn, old_state: ArchivedState) -> Self {
+        Self {
+            lsn,
+            old_state,
+            tables: BTreeMap::new(),
+            versions: HashSet::new(),
+            revert_bytes: 0,
+            has_outdated_verdicts: false,
+        }
+    }
+
+    pub fn iter_verdicts(&self) -> impl Iterator<Item = Verdict> {
+        let rows = self.tables.values().flat_map(|table| table.rows.values());
+        rows.map(|row| row.verdict)
+    }
+
+    pub fn count_rows(&self) -> RowCounts {
+        let mut counts = RowCounts::default();
+        for verdict in self.iter_verdicts() {
+            match verdict {
+                Verdict::Unchanged => counts.unchanged_count += 1,
+                Verdict::Revert { had_row, .. } => {
+                    counts.revert_count += 1;
+                    counts.deletion_count += u64::from(!had_row);
+                }
+                Verdict::Conflict(_) => counts.conflict_count += 1,
+            }
+        }
+        counts
+    }
+
+    /// Returns how the ids of the commits that undo this one start.
+    pub fn format_id_prefix(&self) -> String {
+        format!("undo-{}-", self.lsn)
+    }
+}
+
+/// Returns the row of each table and key.
+pub async fn read_rows<'a>(
+    client: &Client,
+    keys: impl Iterator<Item = (&'a str, &'a [u8])>,
+) -> Result<Vec<Option<Row>>> {
+    let queries = Vec::from_iter(keys.map(|(table, key)| Query::get(table, key)));
+    let (mut rows, mut batch_length) = (Vec::new(), queries.len());
+    while rows.len() < queries.len() {
+        let batch = &queries[rows.len()..queries.len().min(rows.len() + batch_length)];
+        match client.read_reducible_batch(batch).await {
+            Err(error) if batch.len() > 1 && error.is_reply_too_large() => {
+                batch_length = batch.len().div_ceil(4);
+            }
+            reply => rows.extend(reply?.results.into_iter().map(|mut rows| rows.pop())),
+        }
+    }
+    Ok(rows)
+}

@@ -1,0 +1,158 @@
+//! Decides for each changed row whether it can be reverted, from its old and its current state.
+
+use std::collections::{BTreeMap, HashSet};
+
+use anyhow::Result;
+use futures_util::future::try_join;
+use waybill_client::{
+    Client, ColumnValue, ErrorCode, Find, IndexDescription, IndexState, Lsn, Query, Row,
+};
+
+use super::plan::{Plan, PlannedRow, Reason, TablePlan, Verdict};
+
+type Values<'a> = [(&'a str, ColumnValue<'a>)];
+
+pub async fn decide_rows(client: &Client, plan: &mut Plan) -> Result<()> {
+    (plan.revert_bytes, plan.has_outdated_verdicts) = (0, false);
+    for table in plan.tables.values_mut() {
+        table.withdrawn_keys.clear();
+        let verdicts = match table.is_dropped {
+            true => vec![Verdict::Conflict(Reason::TableDropped); table.rows.len()],
+            false => {
+                let clients = (&plan.old_state.client, client);
+                decide_table(clients, table, &plan.versions, &mut plan.revert_bytes).await?
+            }
+        };
+        (table.rows.values_mut().zip(verdicts)).for_each(|(row, verdict)| row.verdict = verdict);
+    }
+    Ok(())
+}
+
+/// Returns the verdicts in key order.
+async fn decide_table(
+    (old_client, client): (&Client, &Client),
+    table: &TablePlan,
+    commit_versions: &HashSet<Lsn>,
+    revert_bytes: &mut usize,
+) -> Result<Vec<Verdict>> {
+    let mut indexes = client.list_indexes(Some(&table.definition.name)).await?;
+    indexes.retain(|index| index.is_unique && index.state == IndexState::Ready);
+    let (mut verdicts, mut planned_rows) = (Vec::new(), table.rows.values());
+    // By the key of a row, the positions of the rows that need one of its unique values.
+    let mut claims = BTreeMap::<Vec<u8>, Vec<usize>>::new();
+    for keys in table.list_batches(|_| true) {
+        let (old_rows, rows) = try_join(
+            table.read_rows(old_client, &keys),
+            table.read_rows(client, &keys),
+        )
+        .await?;
+        let (mut owner_queries, mut claimants) = (Vec::new(), Vec::new());
+        for (((key, old_row), row), planned) in
+            keys.iter().zip(&old_rows).zip(&rows).zip(&mut planned_rows)
+        {
+            let old_values = old_row.as_ref().map(|row| table.list_old_values(row));
+            let images = (old_values.as_deref(), row.as_ref());
+            let verdict = decide_row(table, planned, images, commit_versions);
+            if let Verdict::Revert { .. } = verdict {
+                let old_columns = old_row.iter().flat_map(|row| &row.columns);
+                let value_bytes = old_columns.map(|(name, value)| name.len() + value.len());
+                *revert_bytes += key.len() + value_bytes.sum::<usize>();
+                for query in (indexes.iter()).filter_map(|it| build_owner_query(it, images)) {
+                    owner_queries.push(query);
+                    claimants.push(verdicts.len());
+                }
+            }
+            verdicts.push(verdict);
+        }
+        if owner_queries.is_empty() {
+            continue;
+        }
+        match client.read(&owner_queries).await {
+            // The commit then names a duplicate.
+            Err(error) if error.get_code() == Some(ErrorCode::NoPermission) => indexes.clear(),
+            reply => {
+                for (owners, claimant) in reply?.results.into_iter().zip(claimants) {
+                    for owner in owners {
+                        claims.entry(owner.key.into()).or_default().push(claimant);
+                    }
+                }
+            }
+        }
+    }
+    resolve_claims(table, &mut verdicts, claims);
+    Ok(verdicts)
+}
+
+fn has_value(row: &Row, (name, value): (&str, ColumnValue<'_>)) -> bool {
+    (row.columns.iter()).any(|column| column.0 == name && ColumnValue::Bytes(&column.1) == value)
+}
+
+fn decide_row(
+    table: &TablePlan,
+    planned: &PlannedRow,
+    (old_values, row): (Option<&Values<'_>>, Option<&Row>),
+    commit_versions: &HashSet<Lsn>,
+) -> Verdict {
+    let version = match (old_values, row) {
+        (None, None) => return Verdict::Unchanged,
+        (Some(values), Some(row))
+            if values.len() == row.columns.len()
+                && (values.iter().zip(&row.columns)).all(|(old, (name, value))| {
+                    *name == old.0 && ColumnValue::Bytes(value) == old.1
+                }) =>
+        {
+            return Verdict::Unchanged;
+        }
+        _ if planned.is_written_later => return Verdict::Conflict(Reason::Written),
+        (_, Some(row)) if commit_versions.contains(&row.version) => row.version,
+        (_, Some(_)) => return Verdict::Conflict(Reason::Written),
+        _ if planned.min_version < table.expiry_lsn => return Verdict::Conflict(Reason::Expired),
+        (_, None) => 0,
+    };
+    Verdict::Revert {
+        version,
+        had_row: old_values.is_some(),
+        takes_unique_value: false,
+    }
+}
+
+/// Returns the query for the row that has the old values in `index`, unless that is the row itself.
+fn build_owner_query(
+    index: &IndexDescription,
+    (old_values, row): (Option<&Values<'_>>, Option<&Row>),
+) -> Option<Query> {
+    let find_value = |name: &String| old_values?.iter().find(|value| value.0 == name).copied();
+    let columns = (index.columns.iter().map(find_value)).collect::<Option<Vec<_>>>()?;
+    if row.is_some_and(|row| columns.iter().all(|&column| has_value(row, column))) {
+        return None;
+    }
+    let values = Vec::from_iter(columns.into_iter().map(|(_, value)| value));
+    let find = Find::new(&index.table).with_index(&index.name, &values);
+    Some(Query::find(&find.with_columns(&[]), 1))
+}
+
+/// A row gets a unique value back only if the row that has it now is reverted too.
+fn resolve_claims(
+    table: &TablePlan,
+    verdicts: &mut [Verdict],
+    mut claims: BTreeMap<Vec<u8>, Vec<usize>>,
+) {
+    let keys = Vec::from_iter(table.rows.keys().map(|key| &**key));
+    let is_reverted = |key: &[u8]| {
+        (keys.binary_search(&key)).is_ok_and(|it| matches!(verdicts[it], Verdict::Revert { .. }))
+    };
+    let lasting_claims = claims.extract_if(.., |owner, _| !is_reverted(owner));
+    let mut refused = Vec::from_iter(lasting_claims.flat_map(|(_, claimants)| claimants));
+    while let Some(position) = refused.pop() {
+        verdicts[position] = Verdict::Conflict(Reason::Duplicate);
+        refused.extend(claims.remove(keys[position]).unwrap_or_default());
+    }
+    for position in claims.into_values().flatten() {
+        if let Verdict::Revert {
+            takes_unique_value, ..
+        } = &mut verdicts[position]
+        {
+            *takes_unique_value = true;
+        }
+    }
+}

@@ -1,0 +1,32 @@
+# Undoing one commit
+
+In a trial as a new user, a wrong `DELETERANGE` could be repaired only with a restore, an export and an import. No import mode was right: `skip` and `merge` kept the row that an `INCR` had
+recreated without its other columns, and `replace` lost that increment. Nothing said which rows needed a look.
+
+## How one transaction avoids later writes
+
+| Option | Verdict |
+|---|---|
+| One `COMMIT` with a `CHECK` per row | 16 MiB at most, so a nightly import cannot be undone |
+| `CHECK` in `IMPORT.PART` (built) | Any size, and the guard of `INSERT` already had the lookup and the hashes. But under load some row is always written while the import is open, so a run that may skip rows would never end |
+| An operand "put if the version is v" | Never conflicts. It needs a new record, a new kind of change for every consumer of the feed, and rules for folding it with all other operands. Tables that log whole rows refuse operands |
+| Lock the rows from their part to the commit | Stalls the ledger for the length of the import |
+| The client restages each row that it sees in the feed | The last milliseconds before the commit always have a write |
+| `KEEPNEWER` (built) | The sequencer sees each write of a guarded row anyway. It holds the newest image, and the commit logs that above the import. No format changes. Such a row gets a new version, and the images are limited to 16 MiB; past that, the next attempt leaves them out |
+
+A range delete, an expiry and another import name no rows, and the guard has only hashes. They make the commit conflict if they may reach a guarded row, and the command starts again.
+
+An import cannot move a value of a unique index between two rows, and it makes every index of its table sweep. So those rows, and all rows of an undo below 256 KiB, are operations of the import's commit, and its parts have only their guards.
+
+## What counts as a later write
+
+- A present row is untouched if its version is one that the bad commit has assigned. A frame belongs to one transaction, so one set of versions serves all rows, and the state after the commit is never restored.
+  "Version below the commit's LSN" was the first idea, and is wrong: an import that commits later can have lower versions.
+- An absent row has no version. It may have been recreated and deleted, or erased on request while it was absent, so the command reads the feed from the bad commit on. It reads it once more after the last part,
+  which closes the time between its own reads and the guards.
+- A row that the commit has rewritten with equal values is left out. Otherwise a nightly import would list each busy row.
+
+No receipt records an undo. Afterwards the rows have their old values, which a second run recognizes, and the checked versions are gone, so an attempt with an unknown outcome cannot apply twice.
+The receipt of an undone import stays: users may not delete receipts, and the next night's job would import the same bad file.
+
+The keys of one commit rarely share a prefix, so the restore of the old rows takes up to 1,024 prefixes instead of one.
