@@ -35,7 +35,7 @@ fn parts_are_validated() {
         (format!("IMPORT.PART {id} 2 PUT t b 0"), "skips part 1"),
         (
             format!("IMPORT.PART {id} 1 INCR t b n 1"),
-            "only PUT, PUTIFABSENT, INSERT, MERGE, FILL and DELETE",
+            "only PUT, PUTIFABSENT, INSERT, MERGE, FILL, DELETE, CHECK and KEEPNEWER",
         ),
         (format!("COMMIT - IMPORT {id} 2"), "part_count is 2"),
         (

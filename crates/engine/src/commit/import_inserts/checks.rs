@@ -22,6 +22,8 @@ use crate::{Catalog, View};
 const MAX_NEWER_BYTES: usize = 16 << 20;
 const NEWER_ROW_OVERHEAD_BYTES: usize = 64;
 
+type RowId = (TableId, Box<[u8]>);
+
 /// What happens if the row has changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum OnChange {
@@ -64,7 +66,7 @@ pub(super) struct CheckedRows {
 /// The current images of the rows with `KEEPNEWER` that have changed. `None` is an absent row.
 #[derive(Default)]
 pub(in crate::commit) struct NewerRows {
-    images: BTreeMap<(TableId, Box<[u8]>), Option<Box<[u8]>>>,
+    images: BTreeMap<RowId, Option<Box<[u8]>>>,
     size_bytes: usize,
 }
 
