@@ -161,7 +161,7 @@ impl Database {
         let retention_bytes: u64 =
             self.choose_retention_bytes(&mut self.background.log_ages.lock(), required_after);
         self.log.truncate(required_after, retention_bytes)?;
-        if self.must_release_log() {
+        if self.must_release_log() || self.store.lacks_merge_space() {
             self.log.remove_surplus_spares()?;
         }
         damage_result?;

@@ -4,7 +4,9 @@
 //! 1. The log of the retention time is kept, or a fraction of the store if that is more, but no more
 //!    than the disk then has free.
 //! 2. At least the retention size is kept.
-//! 3. Below twice the disk reserve, log is released before writes are refused: followers can re-seed.
+//! 3. While a merge waits for disk space, at most a quarter of that size is kept. The runs would
+//!    otherwise accumulate, and slow every lookup.
+//! 4. Below twice the disk reserve, log is released before writes are refused: followers can re-seed.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,6 +17,8 @@ use crate::{Database, DatabaseOptions};
 
 /// The number of samples per retention time, which bounds their memory and the excess log.
 const SAMPLE_COUNT: u32 = 64;
+/// A merge may never get its space, so the log keeps enough for a short outage of a follower.
+const BLOCKED_MERGE_RETENTION_DIVISOR: u64 = 4;
 
 /// The durable LSN at past monotonic times. Frames that precede the first sample count as new,
 /// so a restart does not shorten the retention.
@@ -73,7 +77,7 @@ impl Database {
             (self.get_available_disk_bytes(), log.get_retained_bytes());
         let proportional_bytes =
             (self.store.get_file_bytes() as f64 * options.log_retention_store_fraction) as u64;
-        let retention_bytes: u64 = recent_bytes
+        let mut retention_bytes: u64 = recent_bytes
             .max(proportional_bytes)
             .min(
                 available_bytes
@@ -81,6 +85,9 @@ impl Database {
                     .saturating_sub(required_bytes),
             )
             .max(options.log_retention_bytes);
+        if self.store.lacks_merge_space() {
+            retention_bytes = options.log_retention_bytes / BLOCKED_MERGE_RETENTION_DIVISOR;
+        }
         if self.must_release_log() {
             return retention_bytes.min(retained_bytes.saturating_sub(required_bytes) / 2);
         }

@@ -114,6 +114,32 @@ fn low_disk_releases_recent_log() {
     assert!(get_start_lsn(&primary) > lsns[29]);
 }
 
+#[test]
+fn merge_that_waits_for_space_gets_that_of_the_log() {
+    const RETENTION_BYTES: u64 = 16 << 20;
+    let primary = Primary::create_with_options(DatabaseOptions {
+        log_retention_bytes: RETENTION_BYTES,
+        ..create_options(1 << 20)
+    });
+    let commit_run = |index: usize| {
+        let puts = generate_puts(&format!("{index}/"), 1000);
+        primary.commit(&format!("COMMIT - {puts} PUT t ~ 0 PUT t ! 0"));
+        primary.take_checkpoint();
+    };
+    let get_retained_bytes = || primary.database.get_log().get_retained_bytes();
+    let get_merged_bytes = || primary.database.get_store_statistics().compacted_bytes;
+    (0..30).for_each(commit_run);
+    assert!(get_retained_bytes() >= RETENTION_BYTES);
+
+    (primary.disk).set_capacity(Some(primary.disk.get_used_bytes() + (4 << 20)));
+    let initial_merged_bytes = get_merged_bytes();
+    commit_run(30);
+    primary.clock.advance(10);
+    primary.run_until_idle();
+    assert!(get_merged_bytes() > initial_merged_bytes + (4 << 20));
+    assert!((RETENTION_BYTES / 4..RETENTION_BYTES / 2).contains(&get_retained_bytes()));
+}
+
 /// Collects the LSN of each transaction of a page.
 struct CommitLsns(Vec<u64>);
 

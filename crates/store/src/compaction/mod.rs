@@ -36,6 +36,8 @@ pub(crate) struct Compactor {
     /// Cleared while the scheduler is known to have no job, which makes polling cheap. Views share it.
     pub may_have_job: Arc<AtomicBool>,
     is_interrupted: AtomicBool,
+    /// A copy of [`Scheduler::lacks_space`], which needs no lock.
+    lacks_space: AtomicBool,
     write_load: Mutex<WriteLoad>,
     expiry_lsn: AtomicU64,
     /// The largest [`Scheduler::measure_run_backlog`] of any table, as the bits of an `f64`.
@@ -69,8 +71,7 @@ impl<S> Store<S> {
                 return Ok(true);
             }
             let is_idle = *self.compactor.write_load.lock() == WriteLoad::Idle;
-            let lacks_space = self.compactor.scheduler.lock().lacks_space();
-            let spare_budget_bytes = if is_idle || lacks_space {
+            let spare_budget_bytes = if is_idle || self.lacks_merge_space() {
                 0
             } else {
                 self.options.spare_bytes
@@ -113,6 +114,11 @@ impl<S> Store<S> {
         let backlog = f64::from_bits(self.compactor.run_backlog.load(Ordering::Relaxed));
         // One due merge causes no pressure.
         (backlog - self.options.merge_ratio.ceil()).max(0.0) / BACKLOG_PER_PRESSURE
+    }
+
+    /// Returns whether a merge waited for disk space when compaction last looked for work.
+    pub fn lacks_merge_space(&self) -> bool {
+        self.compactor.lacks_space.load(Ordering::Relaxed)
     }
 
     /// Returns the length of the merges that cold scans have paid for. A merge lowers it.
@@ -206,9 +212,10 @@ impl<S> Store<S> {
             };
             // A step replaces its runs before it releases them, so the checkpoint is read second.
             let mut scheduler = compactor.scheduler.lock();
-            let lacked_space = scheduler.lacks_space();
             let jobs =
                 scheduler.claim_jobs(&self.get_checkpoint().tables, conditions, &self.options);
+            let lacked_space =
+                (compactor.lacks_space).swap(scheduler.lacks_space(), Ordering::Relaxed);
             if lacked_space || scheduler.lacks_space() {
                 drop(scheduler);
                 // Nothing announces that space has become free, so the next call looks again.
