@@ -141,10 +141,10 @@ impl Database {
     pub(crate) fn run_id_maintenance(&self) -> Result<bool, StorageError> {
         // An asynchronous follower looks up no id before an operator promotes it. With little memory,
         // its reads need the space more, and loading the tags then takes well under a second.
-        let holds_tags = !self.is_follower()
+        let holds_filters = !self.is_follower()
             || self.is_synchronous()
             || self.options.get_memory_plan().is_large();
-        self.commit_ids.run_maintenance(holds_tags)
+        self.commit_ids.run_maintenance(holds_filters)
     }
 
     pub(crate) fn run_maintenance(&self) -> Result<bool, StorageError> {

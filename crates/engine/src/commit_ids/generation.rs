@@ -18,6 +18,7 @@ use waybill_store::{IoMode, ReadError, Row, ScanOptions};
 use waybill_vfs::StorageError;
 use waybill_wal::Lsn;
 
+use super::filter::{Filter, FilterBuilder, FilterLayout};
 use super::index::{
     IDS_PER_SEGMENT, Locators, MAX_LSN_OFFSET, Probe, SEGMENT_TAG_BYTES, Slots, Tags,
 };
@@ -67,6 +68,8 @@ pub struct Generation {
     /// The parts that are in memory.
     pub tags: Option<Arc<Tags>>,
     pub locators: Option<Arc<Locators>>,
+    /// Replaces the tags once the generation is stored.
+    pub filter: Option<Arc<Filter>>,
     /// Whether its parts must stay in memory.
     pub has_lost_rows: bool,
     /// Why its records are not indexed, if they are not. Each lookup then fails.
@@ -84,6 +87,7 @@ impl Generation {
             segment_count: slots.get_segment_count(),
             tags: Some(slots.tags),
             locators: Some(slots.locators),
+            filter: None,
             has_lost_rows: false,
             damage: None,
         }
@@ -147,6 +151,7 @@ impl Generation {
             segment_count,
             tags: None,
             locators: None,
+            filter: None,
             has_lost_rows: false,
             damage: None,
         })
@@ -156,22 +161,63 @@ impl Generation {
         (self.segment_count * SEGMENT_TAG_BYTES) as u64
     }
 
+    pub fn get_filter_bytes(&self) -> u64 {
+        FilterLayout::new(self.segment_count, self.id_count).get_size_bytes()
+    }
+
+    /// Returns whether lookups depend on the rows of the generation.
+    pub fn is_stored(&self) -> bool {
+        self.locators.is_none() && self.damage.is_none()
+    }
+
+    /// Returns the memory of the tags or the filter.
+    pub fn get_resident_bytes(&self) -> u64 {
+        let tag_bytes = self.tags.as_ref().map_or(0, |_| self.get_tag_bytes());
+        tag_bytes + (self.filter.as_ref()).map_or(0, |filter| filter.get_size_bytes())
+    }
+
     pub fn read_tags(&self, view: &View) -> Result<Tags, StorageError> {
         let mut tags = Tags::new(self.segment_count);
-        let [lower, upper] =
-            [0, self.segment_count].map(|index| encode_key(self.first_lsn, Part::Tags, index));
-        view.scan_sequentially(GENERATION_TABLE, &lower, Some(&upper), |key, _, value| {
-            if let Some(((_, segment_index), segment)) = decode_key(key).zip(value.as_array()) {
-                tags.decode_segment(segment_index, segment);
-            }
+        self.scan_segments(view, Part::Tags, |index, segment| {
+            tags.decode_segment(index, segment);
         })?;
         Ok(tags)
     }
 
+    /// Builds the filter from `tags` and the stored locators.
+    pub fn build_filter(&self, tags: &Tags, view: &View) -> Result<Filter, StorageError> {
+        let mut builder = FilterBuilder::new(FilterLayout::new(self.segment_count, self.id_count));
+        self.scan_segments(view, Part::Locators, |index, locators| {
+            builder.add_segment(index, tags.iter_signatures(index, locators));
+        })?;
+        Ok(builder.finish())
+    }
+
+    /// Calls `visit` with the index and the row of each stored segment of `part`, in ascending order.
+    fn scan_segments<const LENGTH: usize>(
+        &self,
+        view: &View,
+        part: Part,
+        mut visit: impl FnMut(usize, &[u8; LENGTH]),
+    ) -> Result<(), StorageError> {
+        let [lower, upper] =
+            [0, self.segment_count].map(|index| encode_key(self.first_lsn, part, index));
+        view.scan_sequentially(GENERATION_TABLE, &lower, Some(&upper), |key, _, value| {
+            if key.len() == size_of::<RowKey>()
+                && let Some(((_, segment_index), segment)) = decode_key(key).zip(value.as_array())
+            {
+                visit(segment_index, segment);
+            }
+        })
+    }
+
     #[inline]
     pub fn prefetch_id(&self, key: &IdKey) {
-        if let Some(tags) = &self.tags {
-            tags.prefetch(&Probe::new(key, self.first_lsn, self.segment_count));
+        let probe = Probe::new(key, self.first_lsn, self.segment_count);
+        if let Some(filter) = &self.filter {
+            filter.prefetch(probe.segment_index, probe.get_signature());
+        } else if let Some(tags) = &self.tags {
+            tags.prefetch(&probe);
         }
     }
 
@@ -184,6 +230,11 @@ impl Generation {
         mode: IoMode,
     ) -> Result<Option<IdRecord>, ReadError> {
         let probe = Probe::new(key, self.first_lsn, self.segment_count);
+        if let Some(filter) = &self.filter
+            && !filter.may_contain(probe.segment_index, probe.get_signature())
+        {
+            return Ok(None);
+        }
         let slot_indexes = match &self.tags {
             Some(tags) => tags.find_slots(&probe),
             None => (self.read_segment(view, Part::Tags, &probe, mode)?)

@@ -22,7 +22,7 @@ const WORDS_PER_BUCKET: usize = 8;
 const SLOTS_PER_BUCKET: usize = TAGS_PER_WORD * WORDS_PER_BUCKET;
 /// Four rows of tags, or two of locators, fill a page of a table file.
 const BUCKETS_PER_SEGMENT: usize = 15;
-const SLOTS_PER_SEGMENT: usize = SLOTS_PER_BUCKET * BUCKETS_PER_SEGMENT;
+pub const SLOTS_PER_SEGMENT: usize = SLOTS_PER_BUCKET * BUCKETS_PER_SEGMENT;
 /// At this load, one segment in a million overflows.
 pub const IDS_PER_SEGMENT: usize = SLOTS_PER_SEGMENT * 4 / 5;
 pub const SEGMENT_TAG_BYTES: usize = SLOTS_PER_SEGMENT * size_of::<u16>();
@@ -73,6 +73,19 @@ impl Bucket {
     }
 }
 
+/// The bits of an id's hash that its slot has: the tag, and then the check bits.
+#[derive(Clone, Copy)]
+pub struct Signature(pub u32);
+
+impl Signature {
+    pub const BITS: u32 = u16::BITS + CHECK_BITS;
+
+    #[inline]
+    fn new(tag: u16, locator: u32) -> Self {
+        Self(u32::from(tag) << CHECK_BITS | (locator % (1 << CHECK_BITS)))
+    }
+}
+
 /// Where one generation has an id.
 #[derive(Clone, Copy)]
 pub struct Probe {
@@ -96,6 +109,11 @@ impl Probe {
             tag: (hash as u16).max(1),
             check: hash as u32 >> (u32::BITS - CHECK_BITS),
         }
+    }
+
+    #[inline]
+    pub fn get_signature(&self) -> Signature {
+        Signature::new(self.tag, self.check)
     }
 
     /// Returns the offset of the record's LSN, unless `locator` is that of another id.
@@ -159,6 +177,19 @@ impl Tags {
     pub fn find_slots(&self, probe: &Probe) -> Vec<usize> {
         let segment = &self.get_segments()[probe.segment_index];
         probe.find_slots(|index| Bucket::load(&segment[index]))
+    }
+
+    /// Returns the ids of the segment whose stored locators are `locators`.
+    pub fn iter_signatures(
+        &self,
+        segment_index: usize,
+        locators: &[u8; SEGMENT_LOCATOR_BYTES],
+    ) -> impl Iterator<Item = Signature> {
+        let buckets = self.get_segments()[segment_index].iter().map(Bucket::load);
+        let tags = buckets
+            .flat_map(|bucket| (0..SLOTS_PER_BUCKET).map(move |index| bucket.get_tag(index)));
+        (tags.enumerate().filter(|&(_, tag)| tag != 0))
+            .map(|(index, tag)| Signature::new(tag, Locators::get_stored_locator(locators, index)))
     }
 
     pub fn encode_segment(&self, segment_index: usize, output: &mut Vec<u8>) {

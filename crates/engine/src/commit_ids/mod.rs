@@ -2,7 +2,8 @@
 //!
 //! The ids are appended to a [log of records](record). A [hash index](index) finds the few records
 //! that can have an id, and comparing them decides. The index is a list of
-//! [generations](generation): only the newest takes inserts, and the oldest expires as a whole.
+//! [generations](generation): only the newest takes inserts, and the oldest expires as a whole. Of a
+//! stored generation, only a [filter] stays in memory.
 //!
 //! Records and full generations are packed into large rows of two hidden tables. So checkpoints,
 //! re-seeds, backups and the scrub cover them. Their keys only increase, so merges move their files
@@ -15,6 +16,7 @@
 //! - A part of a generation leaves memory only once a published view has it.
 //! - A generation is dropped only once the sequencer can see that all its ids have expired.
 
+mod filter;
 mod generation;
 mod index;
 mod record;
@@ -129,8 +131,8 @@ impl CommitIds {
         let generations = self.generations.load();
         let stored = generations
             .iter()
-            .filter(|generation| generation.tags.is_some() && generation.locators.is_none());
-        self.get_writer_bytes() + stored.map(Generation::get_tag_bytes).sum::<u64>()
+            .filter(|generation| generation.is_stored());
+        self.get_writer_bytes() + stored.map(Generation::get_resident_bytes).sum::<u64>()
     }
 
     fn get_writer_bytes(&self) -> u64 {
@@ -138,17 +140,17 @@ impl CommitIds {
     }
 
     /// Frees what has expired or is stored, and performs one allocation or load. Returns whether
-    /// there was any work. Without `holds_tags`, each lookup reads a row of each stored generation.
-    pub fn run_maintenance(&self, holds_tags: bool) -> Result<bool, StorageError> {
+    /// there was any work. Without `holds_filters`, each lookup reads a row of each stored generation.
+    pub fn run_maintenance(&self, holds_filters: bool) -> Result<bool, StorageError> {
         let has_freed_memory = self.free_unneeded_parts();
         if self.allocate_next_slots() || self.index_repaired_gap()? {
             return Ok(true);
         }
-        let tag_budget_bytes = match holds_tags {
+        let filter_budget_bytes = match holds_filters {
             true => self.budget_bytes.saturating_sub(self.get_writer_bytes()),
             false => 0,
         };
-        Ok(self.fit_tags_to_budget(tag_budget_bytes)? || has_freed_memory)
+        Ok(self.fit_filters_to_budget(filter_budget_bytes)? || has_freed_memory)
     }
 
     fn free_unneeded_parts(&self) -> bool {
@@ -188,33 +190,47 @@ impl CommitIds {
         true
     }
 
-    /// Evicts or loads the tags of one stored generation, so that the newest ones within
-    /// `budget_bytes` end up in memory. Returns whether it did.
-    fn fit_tags_to_budget(&self, budget_bytes: u64) -> Result<bool, StorageError> {
+    /// Changes what one stored generation has in memory, so that the newest ones within `budget_bytes`
+    /// end up with their filters. Returns whether it did. Tags load many times faster than a filter is
+    /// built from them, so after a restart all tags that fit go first.
+    fn fit_filters_to_budget(&self, budget_bytes: u64) -> Result<bool, StorageError> {
         let generations = self.generations.load_full();
-        let (mut total_bytes, mut excess, mut missing) = (0, None, None);
-        for generation in generations.iter().rev() {
-            if generation.locators.is_none() && generation.damage.is_none() {
-                total_bytes += generation.get_tag_bytes();
-                match (generation.tags.is_some(), total_bytes <= budget_bytes) {
-                    (true, false) => excess = Some(generation),
-                    (false, true) => missing = missing.or(Some(generation)),
-                    _ => {}
+        let (mut filter_bytes, mut resident_bytes) = (0, 0);
+        let (mut excess, mut missing, mut unfiltered) = (None, None, None);
+        for generation in generations.iter().rev().filter(|other| other.is_stored()) {
+            filter_bytes += generation.get_filter_bytes();
+            resident_bytes += generation.get_resident_bytes();
+            match (
+                generation.get_resident_bytes(),
+                filter_bytes <= budget_bytes,
+            ) {
+                (1.., false) => excess = Some(generation),
+                (0, true) => missing = missing.or(Some(generation)),
+                _ => {
+                    unfiltered =
+                        unfiltered.or(generation.tags.as_ref().map(|tags| (generation, tags)))
                 }
             }
         }
-        let (first_lsn, tags) = match (excess, missing) {
-            (Some(generation), _) => (generation.first_lsn, None),
-            (None, Some(generation)) => {
-                let tags = generation.read_tags(&self.store.get_view())?;
-                (generation.first_lsn, Some(Arc::new(tags)))
-            }
-            (None, None) => return Ok(false),
+        let missing = missing.filter(|generation| {
+            unfiltered.is_none() || resident_bytes + generation.get_tag_bytes() <= budget_bytes
+        });
+        let view = self.store.get_view();
+        let (generation, tags, filter) = match (excess, missing, unfiltered) {
+            (Some(generation), ..) => (generation, None, None),
+            (_, Some(generation), _) => (generation, Some(generation.read_tags(&view)?), None),
+            (.., Some((generation, tags))) => (
+                generation,
+                None,
+                Some(generation.build_filter(tags, &view)?),
+            ),
+            _ => return Ok(false),
         };
-        self.update_generation(first_lsn, |generation| {
+        let (tags, filter) = (tags.map(Arc::new), filter.map(Arc::new));
+        self.update_generation(generation.first_lsn, |generation| {
             // A repair may have indexed it again meanwhile.
-            if generation.locators.is_none() {
-                generation.tags.clone_from(&tags);
+            if generation.is_stored() {
+                (generation.tags, generation.filter) = (tags.clone(), filter.clone());
             }
         });
         Ok(true)

@@ -108,8 +108,8 @@ impl Fixture {
         while self.ids.store.run_flush().unwrap() || self.ids.store.run_compaction().unwrap() {}
     }
 
-    fn maintain(&self, holds_tags: bool) {
-        while self.ids.run_maintenance(holds_tags).unwrap() {}
+    fn maintain(&self, holds_filters: bool) {
+        while self.ids.run_maintenance(holds_filters).unwrap() {}
     }
 
     fn find_lsn(&self, id: u32, mode: IoMode) -> Result<Option<Lsn>, ReadError> {
@@ -140,7 +140,7 @@ impl Fixture {
 enum Action {
     Commit { ids: Vec<u32>, lsn_step: u64 },
     Checkpoint,
-    Maintain { holds_tags: bool },
+    Maintain { holds_filters: bool },
     Expire { retained_count: usize },
     Restart { budget_bytes: u64 },
 }
@@ -151,7 +151,7 @@ fn generate_action() -> impl Strategy<Value = Action> {
         6 => (prop::collection::vec(0..5000_u32, 1..300), lsn_step)
             .prop_map(|(ids, lsn_step)| Action::Commit { ids, lsn_step }),
         2 => Just(Action::Checkpoint),
-        3 => any::<bool>().prop_map(|holds_tags| Action::Maintain { holds_tags }),
+        3 => any::<bool>().prop_map(|holds_filters| Action::Maintain { holds_filters }),
         1 => (0..2000_usize).prop_map(|retained_count| Action::Expire { retained_count }),
         1 => (0..100_000_u64).prop_map(|budget_bytes| Action::Restart { budget_bytes }),
     ]
@@ -172,7 +172,7 @@ proptest! {
                     continue;
                 }
                 Action::Checkpoint => fixture.take_checkpoint(),
-                Action::Maintain { holds_tags } => fixture.maintain(holds_tags),
+                Action::Maintain { holds_filters } => fixture.maintain(holds_filters),
                 Action::Expire { retained_count } => {
                     let commit = fixture.commits.iter().nth_back(retained_count);
                     fixture.ids.set_expiry_lsn(commit.map_or(0, |commit| commit.0));
@@ -197,7 +197,8 @@ fn memory_stays_within_the_budget_and_files_expire() {
         assert!(fixture.ids.get_reserved_bytes() <= BUDGET_BYTES);
     }
     let generations = fixture.ids.generations.load_full();
-    assert!(generations[0].tags.is_none() && generations[generations.len() - 3].tags.is_some());
+    assert_eq!(generations[0].get_resident_bytes(), 0);
+    assert!(generations[generations.len() - 3].filter.is_some());
     fixture.take_checkpoint();
     fixture.check_ids(0);
     fixture.ids.set_expiry_lsn(fixture.last_lsn + 1);
