@@ -8,7 +8,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+use tokio::sync::{Semaphore, oneshot};
 use waybill_engine::ThreadClass;
 use waybill_vfs::{CacheMisses, ColdOperation, ReadRing};
 
@@ -52,9 +52,9 @@ impl ColdReader {
         self.operation_permits.available_permits() == 0
     }
 
-    /// Waits until a new operation may begin.
-    pub async fn acquire_permit(&self) -> SemaphorePermit<'_> {
-        (self.operation_permits.acquire().await).expect("the semaphore is never closed")
+    /// Returns whether an operation with `misses` can continue on a ring.
+    pub fn can_load_ranges(&self, misses: &CacheMisses) -> bool {
+        self.has_rings() && can_load_ranges(misses)
     }
 
     /// Loads `misses` and repeats `attempt` on `state` until it succeeds. Returns `Err` if the
@@ -65,24 +65,11 @@ impl ColdReader {
         state: S,
         attempt: fn(&mut S) -> bool,
     ) -> Result<S, S> {
-        (self.repeat_with_permit(None, misses, state, attempt)).await
-    }
-
-    /// As [`Self::repeat_attempt`], for an operation that may have its permit already.
-    pub async fn repeat_with_permit<S: Send + 'static>(
-        &self,
-        permit: Option<SemaphorePermit<'_>>,
-        misses: CacheMisses,
-        state: S,
-        attempt: fn(&mut S) -> bool,
-    ) -> Result<S, S> {
-        if !self.has_rings() || !can_load_ranges(&misses) {
+        if !self.can_load_ranges(&misses) {
             return Err(state);
         }
-        let _permit = match permit {
-            Some(permit) => permit,
-            None => self.acquire_permit().await,
-        };
+        let _permit =
+            (self.operation_permits.acquire().await).expect("the semaphore is never closed");
         let (sender, receiver) = oneshot::channel();
         let get_load =
             |ring: &&Arc<ReadRing>| ring.get_request_count().max(PREFERRED_REQUEST_COUNT);

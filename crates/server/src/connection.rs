@@ -139,6 +139,12 @@ async fn run_requests(
                 let receive = session.transport.receive_while_congested(&mut input);
                 is_input_open = receive.await?;
             }
+            Ok(Parsed::Request(_))
+                if session
+                    .needs_commit_permit(&input, || parser.get_arguments(input.get_bytes())) =>
+            {
+                Box::pin(session.acquire_commit_permit(&mut input)).await?;
+            }
             Ok(Parsed::Request(length)) => {
                 // The request borrows the buffer, and may wait for long.
                 if input.has_excess_capacity() {

@@ -17,6 +17,7 @@ use crate::budget::MemoryBudget;
 use crate::cache_warming::WarmUpState;
 use crate::clients::Clients;
 use crate::cold_reads::ColdReader;
+use crate::commit_admission::CommitAdmission;
 use crate::commit_stages::StageStatistics;
 use crate::deletion_log::DeletionLog;
 use crate::fair_share::FairShares;
@@ -52,6 +53,7 @@ pub struct ServerContext {
     pub waiting_read_budget: Arc<MemoryBudget>,
     pub clients: Arc<Clients>,
     pub cold_reader: ColdReader,
+    pub commit_admission: CommitAdmission,
     pub read_admission: Arc<ReadAdmission>,
     pub saturation: Arc<Saturation>,
     pub warm_up: WarmUpState,
@@ -94,6 +96,7 @@ impl ServerContext {
         let process_memory = ProcessMemory::new(kept_plan.get_admission_bytes());
         Self {
             cold_reader: ColdReader::start(options.get_io_thread_count()),
+            commit_admission: CommitAdmission::default(),
             fair_shares: FairShares::new(options.get_io_thread_count()),
             read_admission: ReadAdmission::new(),
             saturation: Saturation::new(options.get_io_thread_count()),

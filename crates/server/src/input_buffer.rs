@@ -62,9 +62,14 @@ impl InputBuffer {
     /// Releases the allocation if most of it is unused, so that an idle connection holds none.
     pub fn release_memory(&mut self) {
         if self.get_length() <= self.get_capacity() / 4 {
-            self.buffer = self.get_bytes().to_vec();
-            self.start_offset = 0;
+            self.shrink_to_fit();
         }
+    }
+
+    /// Releases all unused capacity.
+    pub fn shrink_to_fit(&mut self) {
+        self.buffer = self.get_bytes().to_vec();
+        self.start_offset = 0;
     }
 }
 

@@ -11,6 +11,7 @@ mod certificate;
 mod clients;
 mod cold_reads;
 mod command_docs;
+mod commit_admission;
 mod commit_stages;
 mod connection;
 mod context;

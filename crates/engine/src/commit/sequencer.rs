@@ -345,6 +345,7 @@ impl Sequencer {
             request,
             outcomes,
             sender,
+            ..
         } = submission;
         let builder = &mut self.builder;
         let mut sequenced_batch = None;

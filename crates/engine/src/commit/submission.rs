@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tokio::sync::OwnedSemaphorePermit;
 use waybill_prefetch::prefetch_lines;
 use waybill_protocol::Error;
 use waybill_wal::Lsn;
@@ -70,6 +71,8 @@ pub(crate) struct Submission {
     /// The outcomes of the commits that earlier turns have sequenced.
     pub outcomes: Outcomes,
     pub(super) sender: OutcomeSender,
+    /// The caller's bound on the prefetched rows that wait for the sequencer.
+    pub permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Submission {
@@ -80,6 +83,7 @@ impl Submission {
             request,
             outcomes: Vec::with_capacity(outcome_count),
             sender,
+            permit: None,
         };
         (submission, pending)
     }
@@ -93,6 +97,7 @@ impl Submission {
     }
 
     pub(super) fn release_rows(&mut self) {
+        self.permit = None;
         if let WriteRequest::Commits(batch) = &mut self.request {
             batch.release_rows();
         }

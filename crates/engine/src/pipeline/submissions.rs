@@ -1,8 +1,10 @@
 //! The writes of clients, on their way to the sequencer.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+use tokio::sync::OwnedSemaphorePermit;
 use waybill_store::IoMode;
 
 use crate::commit::{LoadRequest, Submission};
@@ -11,10 +13,16 @@ use crate::{CommitBatch, CompletionQueue, Database, PendingOutcomes, Stage, Writ
 /// The commits of one sequencer step take about this much memory. A whole backlog in one step
 /// would pass the later stages as one group, and leave all but one of them idle.
 const SEQUENCE_STEP_BYTES: usize = 256 << 10;
+/// Several times what arrives between two steps at the peak rate.
+const LONG_QUEUE_LENGTH: usize = 1024;
 
 /// The input of the sequence and load stages.
 #[derive(Default)]
-pub(super) struct SubmissionQueue(Mutex<State>);
+pub(super) struct SubmissionQueue {
+    state: Mutex<State>,
+    /// Whether the queue has not been empty since it had [`LONG_QUEUE_LENGTH`] submissions.
+    is_long: AtomicBool,
+}
 
 #[derive(Default)]
 struct State {
@@ -27,17 +35,20 @@ struct State {
 impl SubmissionQueue {
     /// Returns whether the sequencer must be woken.
     fn push(&self, submission: Submission) -> bool {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         if state.is_abandoned {
             return false;
         }
         state.submissions.push_back(submission);
+        if state.submissions.len() == LONG_QUEUE_LENGTH {
+            self.is_long.store(true, Relaxed);
+        }
         state.submissions.len() == 1
     }
 
     /// Returns the submissions for one step of the sequencer, and whether more are queued.
     pub fn take_step(&self) -> (VecDeque<Submission>, bool) {
-        let queue = &mut self.0.lock().submissions;
+        let queue = &mut self.state.lock().submissions;
         let mut total_bytes = 0;
         let is_within_step = |submission: &&Submission| {
             let has_room = total_bytes < SEQUENCE_STEP_BYTES;
@@ -48,33 +59,36 @@ impl SubmissionQueue {
             has_room
         };
         let count = queue.iter().take_while(is_within_step).count();
+        if count == queue.len() {
+            self.is_long.store(false, Relaxed);
+        }
         (queue.drain(..count).collect(), !queue.is_empty())
     }
 
     pub fn take_all(&self) -> VecDeque<Submission> {
-        std::mem::take(&mut self.0.lock().submissions)
+        std::mem::take(&mut self.state.lock().submissions)
     }
 
     /// Makes `submissions` the first of the next step.
     pub fn restore(&self, mut submissions: VecDeque<Submission>) {
         if !submissions.is_empty() {
-            let queue = &mut self.0.lock().submissions;
+            let queue = &mut self.state.lock().submissions;
             submissions.append(queue);
             *queue = submissions;
         }
     }
 
     pub fn set_load_request(&self, request: LoadRequest) {
-        self.0.lock().load_request = Some(request);
+        self.state.lock().load_request = Some(request);
     }
 
     pub fn take_load_request(&self) -> Option<LoadRequest> {
-        self.0.lock().load_request.take()
+        self.state.lock().load_request.take()
     }
 
     /// Reports the outcomes of all queued and future submissions as unknown.
     pub fn abandon_all(&self) {
-        *self.0.lock() = State {
+        *self.state.lock() = State {
             is_abandoned: true,
             ..State::default()
         };
@@ -103,24 +117,34 @@ impl Database {
     /// [`CommitBatch::add_commit`] notes, and so do the other writes. Commits should be prefetched.
     /// The caller bounds the memory of its outstanding requests.
     pub fn submit(&self, request: WriteRequest) -> PendingOutcomes {
-        self.enqueue_submission(request, None)
+        self.enqueue_submission(request, None, None)
     }
 
-    /// As [`Self::submit`], with the outcomes delivered through `queue`.
+    /// As [`Self::submit`], with the outcomes delivered through `queue`. `permit` is released once the
+    /// sequencer has taken the request.
     pub fn submit_with_queue(
         &self,
         request: WriteRequest,
         queue: &CompletionQueue,
+        permit: Option<OwnedSemaphorePermit>,
     ) -> PendingOutcomes {
-        self.enqueue_submission(request, Some(queue.clone()))
+        self.enqueue_submission(request, Some(queue.clone()), permit)
+    }
+
+    /// Returns whether writes have been arriving faster than the sequencer takes them.
+    #[inline]
+    pub fn is_sequencer_behind(&self) -> bool {
+        self.pipeline.submissions.is_long.load(Relaxed)
     }
 
     fn enqueue_submission(
         &self,
         request: WriteRequest,
         queue: Option<CompletionQueue>,
+        permit: Option<OwnedSemaphorePermit>,
     ) -> PendingOutcomes {
-        let (submission, outcomes) = Submission::new(request, queue);
+        let (mut submission, outcomes) = Submission::new(request, queue);
+        submission.permit = permit;
         if self.pipeline.submissions.push(submission) {
             self.signals.wake_stage(Stage::Sequence);
         }

@@ -35,6 +35,7 @@ use self::discovery::Discovery;
 pub use self::feed::encode_feed_page;
 use crate::clients::Slot;
 use crate::command_docs::write_command_docs;
+use crate::commit_admission::CommitPermit;
 use crate::context::ServerContext;
 use crate::counters;
 use crate::fair_share::{UserConnection, WriteCharge};
@@ -80,6 +81,8 @@ pub struct Session<'a> {
     user: Option<UserConnection>,
     /// That of the commits which are being prefetched.
     write_charge: Option<WriteCharge>,
+    /// Admits the commits that are being bound.
+    commit_permit: Option<CommitPermit>,
     modes: UnsupportedModes,
     discovery: Option<Box<Discovery>>,
     /// ioredis closes a connection from a Sentinel unless `role` in `INFO` is `master` or `slave`.
@@ -100,6 +103,7 @@ impl<'a> Session<'a> {
             access: None,
             user: None,
             write_charge: None,
+            commit_permit: None,
             modes: UnsupportedModes::default(),
             discovery: None,
             needs_redis_role_names: false,

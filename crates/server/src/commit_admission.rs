@@ -1,0 +1,48 @@
+//! Keeps the backlog of an overloaded primary in its sockets.
+//!
+//! A commit that waits after its prefetch costs more: it holds its rows and its effects, the sequencer
+//! retains all later writes for it and repeats its operations, and its view is too old to fill the row
+//! cache. So a batch takes a permit while it waits for the disk, or for a sequencer that is behind. While
+//! all permits are taken, pipelined commits queue for one before they are bound. See `journal/commit-admission.md`.
+
+use std::sync::Arc;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Enough batches to saturate a disk, and to fill several steps of the sequencer.
+const PERMIT_COUNT: usize = 128;
+/// A connection with at most this much input and this many pending writes cannot sustain an overload. Its
+/// commits queue only if they need the disk.
+const MAX_EXEMPT_INPUT_BYTES: usize = 2 << 10;
+const MAX_EXEMPT_WRITE_COUNT: usize = 2;
+
+pub type CommitPermit = OwnedSemaphorePermit;
+
+pub struct CommitAdmission(Arc<Semaphore>);
+
+impl Default for CommitAdmission {
+    fn default() -> Self {
+        let count = std::env::var("PERMITS").map_or(PERMIT_COUNT, |text| text.parse().unwrap());
+        Self(Semaphore::new(count).into())
+    }
+}
+
+impl CommitAdmission {
+    /// Returns whether a connection needs a permit to begin a batch. It has `input_bytes` of unexecuted
+    /// requests, and `write_count` pending writes.
+    #[inline]
+    pub fn requires_permit(&self, input_bytes: usize, write_count: usize) -> bool {
+        (input_bytes > MAX_EXEMPT_INPUT_BYTES || write_count > MAX_EXEMPT_WRITE_COUNT)
+            && self.0.available_permits() == 0
+    }
+
+    /// Returns `None` if others wait for a permit, or hold all.
+    pub fn try_acquire_permit(&self) -> Option<CommitPermit> {
+        self.0.clone().try_acquire_owned().ok()
+    }
+
+    /// The callers continue in the order of their calls.
+    pub async fn acquire_permit(&self) -> CommitPermit {
+        (self.0.clone().acquire_owned().await).expect("the semaphore is never closed")
+    }
+}
