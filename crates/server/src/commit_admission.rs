@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Enough batches to saturate a disk, and to fill several steps of the sequencer.
-const PERMIT_COUNT: usize = 128;
+const PERMIT_COUNT: usize = 512;
 /// A connection with at most this much input and this many pending writes cannot sustain an overload. Its
 /// commits queue only if they need the disk.
 const MAX_EXEMPT_INPUT_BYTES: usize = 2 << 10;

@@ -25,11 +25,8 @@ const GROWTH_FACTOR: u64 = 3;
 /// A restart indexes the records of up to one generation again.
 pub const MAX_GENERATION_ID_COUNT: u64 = 16 << 20;
 /// The largest generation takes this fraction of the budget. Two are in memory, and each further
-/// one costs a lookup a probe and 0.06% of false matches.
-const GENERATION_BUDGET_DIVISOR: u64 = 16;
-/// Under a small budget, it takes up to this much instead, or the second fraction.
-const SMALL_GENERATION_BYTES: u64 = 24 << 20;
-const SMALL_GENERATION_BUDGET_DIVISOR: u64 = 6;
+/// one costs a lookup about 60 ns and 0.07% of false matches.
+const GENERATION_BUDGET_DIVISOR: u64 = 10;
 /// The smallest generation has this fraction of the size of the largest.
 const MIN_GENERATION_DIVISOR: usize = 256;
 /// A full generation gets one row stored for this many new ids. That spreads its writes over the
@@ -256,9 +253,7 @@ impl CommitIdWriter {
             count_unexpired(open.first_lsn, open.last_lsn, open.id_count) / open.get_load().max(0.5)
         });
         let id_count = GROWTH_FACTOR * full_counts.chain(open_count).sum::<f64>() as u64;
-        let budget_bytes = (self.shared.budget_bytes / SMALL_GENERATION_BUDGET_DIVISOR)
-            .min(SMALL_GENERATION_BYTES)
-            .max(self.shared.budget_bytes / GENERATION_BUDGET_DIVISOR);
+        let budget_bytes = self.shared.budget_bytes / GENERATION_BUDGET_DIVISOR;
         let max_count = (budget_bytes / Slots::get_size_bytes(1))
             .clamp(1, MAX_GENERATION_ID_COUNT / IDS_PER_SEGMENT as u64)
             as usize;
