@@ -31,8 +31,8 @@ pub(crate) struct WouldBlock;
 
 /// Why the rows were not read.
 enum LoadError {
-    /// These lookups, or else ids, need the disk. The other rows are in the arena.
-    Missed(Vec<Lookup>),
+    /// The other rows and ids are in the arena.
+    Missed(Misses),
     /// [`IoMode::CacheOnly`] forbids that many lookups.
     TooManyRows,
     OverBudget,
@@ -51,12 +51,19 @@ struct Lookup {
 
 type Lookups = SmallVec<[Lookup; LOOKUP_BATCH_LENGTH]>;
 
+/// What needs the disk.
+#[derive(Default)]
+struct Misses {
+    rows: Vec<Lookup>,
+    /// The indexes of the commits.
+    ids: Vec<usize>,
+}
+
 /// A prefetch that waits for the disk. The rows that it has found stay in the arena.
 pub(super) struct PartialPrefetch {
     view: Arc<View>,
     read_set: ReadSet,
-    /// Empty if only ids are missing.
-    missed_lookups: Vec<Lookup>,
+    misses: Misses,
 }
 
 impl fmt::Debug for PartialPrefetch {
@@ -82,14 +89,10 @@ impl CommitBatch {
                 && view.get_lsn() <= partial.read_set.lsn + budget.get_max_resumed_lsn_count()
         };
         let earlier_view;
-        let (view, mut read_set, missed_lookups) = match self.partial.take_if(is_resumable) {
+        let (view, mut read_set, misses) = match self.partial.take_if(is_resumable) {
             Some(partial) => {
                 earlier_view = partial.view;
-                (
-                    &earlier_view,
-                    partial.read_set,
-                    Some(partial.missed_lookups),
-                )
+                (&earlier_view, partial.read_set, Some(partial.misses))
             }
             None => {
                 self.release_rows();
@@ -105,9 +108,9 @@ impl CommitBatch {
             let bytes = arena_length - arena_offset;
             bytes <= TURN_BYTES && reservation.try_grow(budget, bytes)
         };
-        let result = match missed_lookups {
+        let result = match misses {
             None => self.load_commits(0..self.commits.len(), view, ids, io_mode, &mut reserve),
-            Some(lookups) => self.load_missed_rows(&lookups, view, ids, &mut reserve),
+            Some(misses) => self.load_misses(misses, view, ids, &mut reserve),
         };
         match result {
             Ok(()) => {
@@ -125,12 +128,12 @@ impl CommitBatch {
                 Ok(())
             }
             Err(LoadError::TooManyRows) => Err(WouldBlock),
-            Err(LoadError::Missed(missed_lookups)) => {
+            Err(LoadError::Missed(misses)) => {
                 self.is_cold = true;
                 self.partial = Some(Box::new(PartialPrefetch {
                     view: view.clone(),
                     read_set,
-                    missed_lookups,
+                    misses,
                 }));
                 Err(WouldBlock)
             }
@@ -194,52 +197,62 @@ impl CommitBatch {
         if io_mode == IoMode::CacheOnly && commit_indexes.len() > MAX_CACHE_ONLY_ROW_COUNT {
             return Err(LoadError::TooManyRows);
         }
-        // The CPU cache misses of the ids overlap with the lookups of the rows.
-        let ids = self.begin_id_lookups(commit_indexes.clone(), ids);
-        self.load_rows(commit_indexes.clone(), view, io_mode, reserve)?;
-        self.load_ids(commit_indexes, &ids, io_mode)
+        // The CPU cache misses of the first id overlap with the lookups of the rows.
+        let ids = ids.open_reader();
+        self.prefetch_id(commit_indexes.clone().next(), &ids);
+        let row_result = self.load_rows(commit_indexes.clone(), view, io_mode, reserve);
+        self.load_ids(row_result, commit_indexes, &ids, io_mode)
     }
 
-    /// Continues [`Self::load_commits`] of the whole batch.
-    fn load_missed_rows(
+    /// Continues [`Self::load_commits`].
+    fn load_misses(
         &mut self,
-        lookups: &[Lookup],
+        misses: Misses,
         view: &View,
         ids: &CommitIds,
         reserve: ReserveBytes<'_>,
     ) -> Result<(), LoadError> {
-        self.prefetch_rows(lookups, view, IoMode::CacheOnly, reserve)?;
-        let ids = self.begin_id_lookups(0..self.commits.len(), ids);
-        self.load_ids(0..self.commits.len(), &ids, IoMode::CacheOnly)
+        let mode = IoMode::CacheOnly;
+        let row_result = self.prefetch_rows(&misses.rows, view, mode, reserve);
+        self.load_ids(row_result, misses.ids, &ids.open_reader(), mode)
     }
 
-    fn begin_id_lookups(&self, commit_indexes: Range<usize>, ids: &CommitIds) -> CommitIdReader {
-        let (ids, commits) = (ids.open_reader(), self.commits[commit_indexes].iter());
-        for id in commits.filter_map(|commit| commit.id.as_ref()) {
+    #[inline]
+    fn prefetch_id(&self, commit_index: Option<usize>, ids: &CommitIdReader) {
+        if let Some(id) = commit_index.and_then(|index| self.commits[index].id.as_ref()) {
             ids.prefetch_id(id.get_key(&self.arena));
             if ids.has_conflicts {
                 ids.prefetch_id(&id.get_conflict_key(&self.arena));
             }
+            issue_deferred_prefetches();
         }
-        issue_deferred_prefetches();
-        ids
     }
 
+    /// Follows the lookups of the rows, also after a miss, so that all disk reads overlap.
     fn load_ids(
         &mut self,
-        commit_indexes: Range<usize>,
+        row_result: Result<(), LoadError>,
+        commit_indexes: impl IntoIterator<Item = usize>,
         ids: &CommitIdReader,
         io_mode: IoMode,
     ) -> Result<(), LoadError> {
-        let (mut result, initial_length) = (Ok(()), self.arena.len());
-        for commit in &mut self.commits[commit_indexes] {
+        let mut misses = match row_result {
+            Ok(()) => Misses::default(),
+            Err(LoadError::Missed(misses)) => misses,
+            Err(error) => return Err(error),
+        };
+        let mut commit_indexes = commit_indexes.into_iter().peekable();
+        while let Some(commit_index) = commit_indexes.next() {
+            // The cache lines of a whole batch would exceed what the CPU can have in flight.
+            self.prefetch_id(commit_indexes.peek().copied(), ids);
+            let commit = &mut self.commits[commit_index];
             let Some(id) = &mut commit.id else { continue };
             let record = ids.find_id(id.get_key(&self.arena), io_mode);
             let conflict = match ids.has_conflicts {
                 true => ids.find_id(&id.get_conflict_key(&self.arena), io_mode),
                 false => Ok(None),
             };
-            let arena = &mut self.arena;
+            let (initial_length, arena) = (self.arena.len(), &mut self.arena);
             let load_image = |record: IdRecord| {
                 let start = Span::append(arena, &record.fingerprint).start as usize;
                 ids.read_returned_values(record.lsn, io_mode, arena)?;
@@ -251,15 +264,20 @@ impl CommitBatch {
                         conflict.map(|record| (record.lsn, u64::from_le_bytes(record.fingerprint)));
                     id.row.prefetched = image;
                 }
-                // The later ids are looked up too, so that their disk reads overlap.
-                Err(ReadError::WouldBlock) => result = Err(LoadError::Missed(Vec::new())),
+                Err(ReadError::WouldBlock) => {
+                    self.arena.truncate(initial_length);
+                    misses.ids.push(commit_index);
+                }
                 // Without the id's record, the error must precede deduplication.
                 Err(ReadError::Storage(error)) => {
                     (commit.id, commit.body) = (None, Err(convert_storage_error(&error)));
                 }
             }
         }
-        result.inspect_err(|_| self.arena.truncate(initial_length))
+        match misses.rows.is_empty() && misses.ids.is_empty() {
+            true => Ok(()),
+            false => Err(LoadError::Missed(misses)),
+        }
     }
 
     fn load_rows(
@@ -359,7 +377,10 @@ impl CommitBatch {
         }
         match missed_lookups.is_empty() {
             true => Ok(()),
-            false => Err(LoadError::Missed(missed_lookups)),
+            false => Err(LoadError::Missed(Misses {
+                rows: missed_lookups,
+                ids: Vec::new(),
+            })),
         }
     }
 
