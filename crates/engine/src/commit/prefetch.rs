@@ -220,10 +220,7 @@ impl CommitBatch {
     #[inline]
     fn prefetch_id(&self, commit_index: Option<usize>, ids: &CommitIdReader) {
         if let Some(id) = commit_index.and_then(|index| self.commits[index].id.as_ref()) {
-            ids.prefetch_id(id.get_key(&self.arena));
-            if ids.has_conflicts {
-                ids.prefetch_id(&id.get_conflict_key(&self.arena));
-            }
+            ids.prefetch_id(id.get_key(&self.arena), || id.get_conflict_key(&self.arena));
             issue_deferred_prefetches();
         }
     }
@@ -248,10 +245,7 @@ impl CommitBatch {
             let commit = &mut self.commits[commit_index];
             let Some(id) = &mut commit.id else { continue };
             let record = ids.find_id(id.get_key(&self.arena), io_mode);
-            let conflict = match ids.has_conflicts {
-                true => ids.find_id(&id.get_conflict_key(&self.arena), io_mode),
-                false => Ok(None),
-            };
+            let conflict = ids.find_conflict(|| id.get_conflict_key(&self.arena), io_mode);
             let (initial_length, arena) = (self.arena.len(), &mut self.arena);
             let load_image = |record: IdRecord| {
                 let start = Span::append(arena, &record.fingerprint).start as usize;

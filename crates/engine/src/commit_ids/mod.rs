@@ -107,11 +107,15 @@ impl CommitIds {
         // The view is second, so that it has the parts that these generations lack.
         let generations = self.generations.load();
         let view = self.store.load_view();
-        let has_conflicts = self.conflict_end_lsn.load(SeqCst) > self.get_expiry_lsn().max(1);
+        let end_lsn = self.conflict_end_lsn.load(SeqCst);
+        let conflict_generation_count = match end_lsn > self.get_expiry_lsn().max(1) {
+            true => generations.partition_point(|generation| generation.first_lsn < end_lsn),
+            false => 0,
+        };
         CommitIdReader {
             generations,
             view,
-            has_conflicts,
+            conflict_generation_count,
         }
     }
 
@@ -260,8 +264,8 @@ impl CommitIds {
 pub(crate) struct CommitIdReader {
     generations: Guard<Arc<Vec<Generation>>>,
     view: Guard<Arc<View>>,
-    /// Whether an unexpired conflict can exist. Otherwise a commit needs only one lookup.
-    pub has_conflicts: bool,
+    /// The number of the oldest generations that can have an unexpired conflict.
+    conflict_generation_count: usize,
 }
 
 impl CommitIdReader {
@@ -280,22 +284,55 @@ impl CommitIdReader {
         Ok(())
     }
 
-    /// Defers the CPU cache prefetches for a later [`Self::find_id`].
+    /// Defers the CPU cache prefetches for a later [`Self::find_id`] and [`Self::find_conflict`].
     #[inline]
-    pub fn prefetch_id(&self, key: &IdKey) {
-        for generation in self.generations.iter() {
-            generation.prefetch_id(key);
+    pub fn prefetch_id(&self, key: &IdKey, get_conflict_key: impl FnOnce() -> IdKey) {
+        (self.generations.iter()).for_each(|generation| generation.prefetch_id(key));
+        if let generations @ [_, ..] = self.get_conflict_generations() {
+            let key = get_conflict_key();
+            (generations.iter()).for_each(|generation| generation.prefetch_id(&key));
         }
     }
 
     /// Returns the last commit with the id. It may have expired.
     #[inline]
     pub fn find_id(&self, key: &IdKey, mode: IoMode) -> Result<Option<IdRecord>, ReadError> {
-        for generation in self.generations.iter().rev() {
+        match self.find_last_record(&self.generations, key, mode)? {
+            None => record::find_version_1_record(&self.view, key, mode),
+            record => Ok(record),
+        }
+    }
+
+    /// Returns the last conflict with the key that `get_key` returns. It may have expired.
+    #[inline]
+    pub fn find_conflict(
+        &self,
+        get_key: impl FnOnce() -> IdKey,
+        mode: IoMode,
+    ) -> Result<Option<IdRecord>, ReadError> {
+        match self.get_conflict_generations() {
+            [] => Ok(None),
+            generations => self.find_last_record(generations, &get_key(), mode),
+        }
+    }
+
+    #[inline]
+    fn get_conflict_generations(&self) -> &[Generation] {
+        &self.generations[..self.conflict_generation_count]
+    }
+
+    #[inline]
+    fn find_last_record(
+        &self,
+        generations: &[Generation],
+        key: &IdKey,
+        mode: IoMode,
+    ) -> Result<Option<IdRecord>, ReadError> {
+        for generation in generations.iter().rev() {
             if let Some(record) = generation.find_id(&self.view, key, mode)? {
                 return Ok(Some(record));
             }
         }
-        record::find_version_1_record(&self.view, key, mode)
+        Ok(None)
     }
 }

@@ -233,6 +233,25 @@ fn full_generations_are_released_although_ids_are_rare() {
 }
 
 #[test]
+fn conflict_is_found_among_later_generations_and_after_a_restart() {
+    let (mut fixture, id_key) = (Fixture::create(50_000), get_id_key(b"id", 0));
+    let find_conflict_lsn = |fixture: &Fixture| {
+        let reader = fixture.ids.open_reader();
+        let record = reader.find_conflict(|| get_conflict_key(&id_key, &[7; 8]), IoMode::Blocking);
+        record.unwrap().map(|record| record.lsn)
+    };
+    fixture.commit(0..2000, 1);
+    assert_eq!(find_conflict_lsn(&fixture), None);
+    fixture.writer.add_conflict(&id_key, &[7; 8], 0, 2001);
+    fixture.commit(2000..4000, 2);
+    fixture.maintain(true);
+    assert_eq!(find_conflict_lsn(&fixture), Some(2001));
+    fixture.take_checkpoint();
+    let fixture = fixture.restart_after_power_loss(50_000);
+    assert_eq!(find_conflict_lsn(&fixture), Some(2001));
+}
+
+#[test]
 fn ids_of_format_version_1_are_found_until_they_expire() {
     let mut fixture = Fixture::create(50_000);
     let options = TableOptions {
