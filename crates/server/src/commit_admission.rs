@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Enough batches to saturate a disk, and to fill several steps of the sequencer.
+use crate::waiter_count::WaiterCount;
+
+/// With 128, a cold primary left its disk and its cores idle.
 const PERMIT_COUNT: usize = 512;
 /// A connection with at most this much input and this many pending writes cannot sustain an overload. Its
 /// commits queue only if they need the disk.
@@ -18,12 +20,17 @@ const MAX_EXEMPT_WRITE_COUNT: usize = 2;
 
 pub type CommitPermit = OwnedSemaphorePermit;
 
-pub struct CommitAdmission(Arc<Semaphore>);
+pub struct CommitAdmission {
+    permits: Arc<Semaphore>,
+    pub waiters: WaiterCount,
+}
 
 impl Default for CommitAdmission {
     fn default() -> Self {
-        let count = std::env::var("PERMITS").map_or(PERMIT_COUNT, |text| text.parse().unwrap());
-        Self(Semaphore::new(count).into())
+        Self {
+            permits: Semaphore::new(PERMIT_COUNT).into(),
+            waiters: WaiterCount::default(),
+        }
     }
 }
 
@@ -33,16 +40,17 @@ impl CommitAdmission {
     #[inline]
     pub fn requires_permit(&self, input_bytes: usize, write_count: usize) -> bool {
         (input_bytes > MAX_EXEMPT_INPUT_BYTES || write_count > MAX_EXEMPT_WRITE_COUNT)
-            && self.0.available_permits() == 0
+            && self.permits.available_permits() == 0
     }
 
     /// Returns `None` if others wait for a permit, or hold all.
     pub fn try_acquire_permit(&self) -> Option<CommitPermit> {
-        self.0.clone().try_acquire_owned().ok()
+        self.permits.clone().try_acquire_owned().ok()
     }
 
     /// The callers continue in the order of their calls.
     pub async fn acquire_permit(&self) -> CommitPermit {
-        (self.0.clone().acquire_owned().await).expect("the semaphore is never closed")
+        let permit = self.permits.clone().acquire_owned();
+        (self.waiters.count_wait(permit).await).expect("the semaphore is never closed")
     }
 }

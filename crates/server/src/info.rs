@@ -49,6 +49,10 @@ pub fn list_info_fields(
         ("uptime_s", context.start_time.elapsed().as_secs()),
         ("connection_count", context.clients.get_count() as u64),
         (
+            "queued_connection_count",
+            context.commit_admission.waiters.get_count() as u64,
+        ),
+        (
             "connection_buffer_bytes",
             context.budget.get_used_bytes() as u64,
         ),

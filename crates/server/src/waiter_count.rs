@@ -13,6 +13,10 @@ impl WaiterCount {
     }
 
     pub fn has_waiters(&self) -> bool {
-        Arc::strong_count(&self.0) > 1
+        self.get_count() > 0
+    }
+
+    pub fn get_count(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
     }
 }

@@ -33,6 +33,7 @@ const INFO_METRICS: &[(&str, &str, &str)] = &[
     ("connections", "connection_count", "Client connections."),
     ("max_connections", "max_connections", "The limit on client connections."),
     ("memory_limit_bytes", "memory_limit_bytes", "The limit on the memory of the process."),
+    ("queued_connection_count", "queued_connections", "Connections whose commits wait for an overloaded primary."),
     ("connection_buffer_bytes", "connection_buffer_bytes", "Memory of large requests and replies."),
     ("commit_id_index_bytes", "commit_id_index_bytes", "Memory of the index of commit ids."),
     ("log_retained_bytes", "log_retained_bytes", "Size of the log on disk."),

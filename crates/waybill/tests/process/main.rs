@@ -12,6 +12,7 @@ mod cluster_commands;
 mod cold_reads;
 mod column_changes;
 mod column_expiry;
+mod commit_admission;
 mod commit_stages;
 mod contention;
 mod data_directory;

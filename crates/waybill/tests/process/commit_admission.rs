@@ -1,0 +1,56 @@
+//! A primary that gets more commits than it can take.
+
+use rustix::process::Signal;
+use waybill_faultfs::generate_filler;
+
+use crate::harness::{Disk, Node, assert_contains, wait_until};
+
+#[test]
+fn commits_queue_behind_a_stalled_sequencer_and_then_apply_in_order() {
+    const OPTIONS: &str = "--memory-limit 512MiB --election-timeout 60s";
+    const CONNECTION_COUNT: usize = 4;
+    const COMMIT_COUNT: usize = 1000;
+    let primary = Node::create_primary(OPTIONS);
+    let followers =
+        [(); 2].map(|()| Node::create_follower_on(Disk::create_plain(), &primary.address, OPTIONS));
+    primary.wait_for_info("sync_followers", "1");
+    let mut observer = primary.connect();
+    observer.execute_for_number("TABLE.CREATE counters n INT");
+    (followers.iter()).for_each(|follower| follower.send_signal(Signal::STOP));
+    // The last of these exceeds the limit of 16 MiB on uncommitted frames.
+    let _large_clients = [(); 5].map(|()| {
+        let (mut client, lsn) = (primary.connect(), observer.get_info_number("durable_lsn"));
+        let value = generate_filler("large", 4_000_000);
+        client.send(&[&format!("COMMIT - PUT t large 1 s {value}")]);
+        wait_until("the large commit is logged", || {
+            observer.get_info_number("durable_lsn") > lsn
+        });
+        client
+    });
+
+    let clients = [(); CONNECTION_COUNT].map(|()| {
+        let mut client = primary.connect();
+        // Each `PING` ends a batch.
+        client.send(&["COMMIT - INCR counters a n 1", "PING"].repeat(COMMIT_COUNT));
+        client
+    });
+    wait_until("several connections queue", || {
+        observer.get_info_number("queued_connection_count") >= 2
+    });
+
+    (followers.iter()).for_each(|follower| follower.send_signal(Signal::CONT));
+    for mut client in clients {
+        let lsns = [(); COMMIT_COUNT].map(|()| {
+            let lsn: u64 = client.receive().parse().unwrap();
+            assert_contains(&client.receive(), "PONG");
+            lsn
+        });
+        assert!(lsns.is_sorted());
+    }
+    let total_count = CONNECTION_COUNT * COMMIT_COUNT;
+    assert_contains(
+        &observer.execute("READ GET counters a"),
+        &format!("n {total_count}"),
+    );
+    assert_eq!(observer.get_info_number("queued_connection_count"), 0);
+}
