@@ -189,7 +189,7 @@ These seeds failed later. Their numbers are historical.
 | `transitions --sync-followers 2` 54085 | The operator forced the promotion of a node with `--no-vote`, and kept that flag | It removes the flag |
 | `transitions` 40464, and later `failover` 92: a forced promotion finished without a second command | The oracle. A candidate repeats a failed attempt for the same command | The wait is asserted only if that process has ended |
 | `old-disks` 8400100175: a false halt | The product. A follower stayed halted between its rewind and its next connection | The rewind ends the halt |
-| `old-disks` 8500100317: with k = 0, a primary waited for a destroyed clone | The clone's snapshot held a frame that a power loss had removed since. To the primary that looks like a commit which it has lost, so it halted. The operator lacked the documented steps | It restarts the primary, and declares that clone lost |
+| `old-disks` 8500100317: with k = 0, a primary waited for a destroyed clone | The clone's snapshot held a frame that a power loss had removed since. To the primary that looks like a commit which it has lost, so it halted. The operator lacked the documented steps | It restarts the primary, and declares that clone lost, only with k = 0 and if the clone's log has disagreed with the model |
 | Random history `Overrides` 20867: a restarted primary reported `election` for ever | The product. It took the primary of an earlier, forked term for one that it could fetch from | It reports `forked_history` |
 | Random history `Clone` 10306 | [The product](bug-forced-promotion-prefers-empty-term.md) | |
 

@@ -243,6 +243,11 @@ impl NodeState {
         self.clock.get_unix_time().as_micros() as u64
     }
 
+    /// Returns the members that the node file stores as declared lost.
+    pub fn list_lost_ids(&self) -> Vec<NodeId> {
+        self.record.load().extension.lost_ids.clone()
+    }
+
     pub(crate) fn get_record(&self) -> Arc<NodeRecord> {
         self.record.load_full()
     }

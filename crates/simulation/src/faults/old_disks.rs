@@ -428,7 +428,6 @@ impl Cluster {
     fn end_clone(&mut self, index: NodeIndex, keeps_clone: bool) -> Result {
         self.crash_node(self.machines.len() - 1, CrashKind::Kill)?;
         let clone = self.machines.pop().expect("the clone is the last machine");
-        let has_fork = clone.may_hold_fork;
         self.world.settings.upstreams.pop();
         self.world.settings.shared_address = None;
         self.world.changed_node_index = None;
@@ -445,8 +444,11 @@ impl Cluster {
             // like lost commits, and halt the primary until its restart.
             let halt = (self.machines[index].get_status())
                 .filter(|status| (status.role, status.state) == (Role::Primary, State::Halted))
+                .filter(|status| {
+                    (status.membership.as_ref()).is_some_and(|it| !it.is_synchronous())
+                })
                 .and_then(|status| status.wait)
-                .filter(|_| has_fork);
+                .filter(|_| clone.has_held_fork);
             self.world
                 .forked_clones
                 .extend(halt.iter().flat_map(|wait| wait.nodes.clone()));

@@ -69,6 +69,8 @@ pub(crate) struct Machine {
     /// Whether the disk is a snapshot, whose unsynced frames its original may have lost. The node
     /// may keep them until it serves.
     pub may_hold_fork: bool,
+    /// Whether the log of such a snapshot has disagreed with the model.
+    pub has_held_fork: bool,
     /// Each start takes one of these faults.
     pub planned_faults: VecDeque<DiskFault>,
     /// The machine takes no step before this time.
@@ -104,6 +106,7 @@ impl Machine {
             index,
             disk,
             may_hold_fork: false,
+            has_held_fork: false,
             progress: Progress::default(),
             must_refuse_service: false,
             planned_faults: VecDeque::new(),
@@ -384,8 +387,11 @@ impl Machine {
                 self.progress.served_lsn = lsn;
             }
             if self.may_hold_fork {
-                let database = node.get_database();
-                if !database.is_some_and(|database| agrees_with_history(&database, &world.model)) {
+                let Some(database) = node.get_database() else {
+                    break;
+                };
+                if !agrees_with_history(&database, &world.model) {
+                    self.has_held_fork = true;
                     break;
                 }
                 self.may_hold_fork = false;

@@ -54,11 +54,18 @@ impl Declarations {
         })
     }
 
-    /// Returns whether a node has got a declaration of `node_id`, and has not refused it.
-    pub fn may_take_effect(&mut self, node_id: NodeId) -> bool {
-        (self.list_requests(node_id)).any(|(_, Request { reply, .. })| {
-            matches!(reply, None | Some(Ok(_) | Err(AdminError::Unknown(_))))
-        })
+    /// Returns whether a node file stores a declaration of `node_id`, or a running process has got one
+    /// and has not refused it.
+    pub fn may_take_effect(&mut self, node_id: NodeId, machines: &[Machine]) -> bool {
+        let mut nodes = machines.iter().filter_map(Machine::get_node);
+        nodes.any(|node| node.list_lost_ids().contains(&node_id))
+            || self.list_requests(node_id).any(|(index, request)| {
+                request.process_start_time == machines[index].get_process_start_time()
+                    && matches!(
+                        request.reply,
+                        None | Some(Ok(_) | Err(AdminError::Unknown(_)))
+                    )
+            })
     }
 
     /// Returns the machines to which the operator may send a declaration of `node_id` now.

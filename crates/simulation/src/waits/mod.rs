@@ -198,7 +198,7 @@ impl Wait {
                 WaitKind::RepeatedOverride => machines.iter().any(is_forced_candidate),
                 _ => {
                     kind.is_ended_by_declaration()
-                        && (lost_ids.iter()).any(|&id| declarations.may_take_effect(id))
+                        && (lost_ids.iter()).any(|&id| declarations.may_take_effect(id, machines))
                 }
             },
             started_at: cluster.world.get_time(),

@@ -138,9 +138,26 @@ fn wait_is_asserted_after_a_refused_declaration() -> Result {
     let lost_id = cluster.machines[LOST].get_status().unwrap().node_id;
     (cluster.declarations).submit_commands(lost_id, &cluster.machines, &mut cluster.world);
     cluster.run_for(Duration::from_millis(500))?;
-    assert!(!cluster.declarations.may_take_effect(lost_id));
+    assert!(!(cluster.declarations).may_take_effect(lost_id, &cluster.machines));
     destroy_disk(&mut cluster)?;
     cluster.crash_node(PRIMARY, CrashKind::Kill)?;
+    assert_wait_is_required(cluster, lost_id)
+}
+
+#[test]
+fn wait_is_asserted_after_a_declaration_that_no_process_has_read() -> Result {
+    let mut cluster = create_cluster()?;
+    let lost_id = cluster.machines[LOST].get_status().unwrap().node_id;
+    destroy_disk(&mut cluster)?;
+    (cluster.declarations).submit_commands(lost_id, &cluster.machines, &mut cluster.world);
+    assert!((cluster.declarations).may_take_effect(lost_id, &cluster.machines));
+    cluster.crash_node(PRIMARY, CrashKind::Kill)?;
+    cluster.crash_node(SPARE, CrashKind::Kill)?;
+    assert_wait_is_required(cluster, lost_id)
+}
+
+/// Asserts that `RequiredWait` fails if the wait for `lost_id` ends without the simulated operator.
+fn assert_wait_is_required(mut cluster: Cluster, lost_id: NodeId) -> Result {
     let mut waits = Waits::new(cluster.world.get_time());
     poll_waits_for(&mut waits, &mut cluster, Duration::from_millis(1500))?;
     assert!(waits.by_kind.contains_key(&WaitKind::Voters));
