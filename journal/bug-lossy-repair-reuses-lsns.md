@@ -30,22 +30,29 @@ The node file holds the LSN and the time of the last election that the node has 
 its own restarts, is below that line. The skipped LSNs get `DIVERGED`, like those of any gap. The last primary computes the bound on its own clock and reports it, because another node may be the candidate.
 A primary that is still running holds all commits, so a switchover skips nothing. 2^53 lasts for 285 years, however often the node restarts.
 
-If the line is not ahead of the log, or is beyond 2^52, the clock is wrong, and the epoch skips 2^24 per term instead. So does the first start after an upgrade, whose node file has no time.
+### Three cases that still reused LSNs
 
-**What no node can detect.** If the clock is set back with the disk, the process reads the same bytes, answers and time as the first start from that image did, and has nothing to choose another LSN by.
-An image from between `init` and the first start looks like a new database, which begins at LSN 1. A restore stores its own LSN and time, so an image of its result is covered.
+An independent reader (a model) found them. In each, the LSN was a function of the disk alone although the clock's readings differed.
+
+| Case | Cause | Fix | Rejected |
+|---|---|---|---|
+| An image from before the upgrade | Its node file has no election, so each start skipped 2^24 | Its line starts on 2026-12-01, at the log's LSN rounded down to a multiple of 2^40. That costs 3.2e13 LSNs per year since then, once per database | The Unix epoch as the origin: a restored database would pass 2^52 in 2041. The rule for wrong clocks: it would be only probable with a correct clock |
+| More than 12.7 days since the last election | The gap was rounded up to a multiple of 2^24 to tell it from a jump, so starts within 16.8 s shared an LSN | No rounding. The low 24 bits of the epoch's id mark the gap as an election's | Rounding to 2^10: one in 1,024 jumps in released data would pass for an election. The mark matches one in 2^24, as the multiples do |
+| The line is not ahead of the log, or is beyond 2^52, so the clock is wrong | A fixed gap of 2^24 per term | That gap, plus the reading modulo a period: 1/8,192 of the LSNs left below 2^52, at most 6.4 days | A fixed period of 2^39: about 16,000 such starts would reach 2^52. The whole reading: three would |
+
+With a wrong clock, the guarantee is only probable, because a bounded gap cannot separate all readings. A lost history of n frames in one range is hit with a probability of about n in 5.5e11.
+A start stores its own reading, so a clock that stays wrong pays that gap once.
+
+**What remains.** If the clock is set back with the disk, the process reads the same bytes, answers and time as the first start from that image did. A random gap would make reuse improbable there too,
+but would cost LSNs at every restart, and lose the certainty that a correct clock gives. Above 2^52, a restart skips only 2^24 per term.
+
+An image from between `init` and the first start begins at LSN 1 each time. That is a choice, not a proof: `init` could store its time, as a restore does, but then no database would begin at LSN 1,
+which the manual promises and its examples show. Such an image holds no data, and an image from before `init` would repeat the LSNs anyway, under another database id.
 
 **Two consequences.** A backup that held the lost commits was the only witness of such a rollback, and refused the node because it had other frames at those LSNs. With the gap it took the rollback for a promotion and went on,
-which two existing tests showed. It now refuses archived frames inside the gap of an election. A gap of 2^40 or more, after 13 days of uptime, is rounded up to a multiple of 2^24 to tell it from a jump.
+which two existing tests showed. It now refuses archived frames inside the gap of an election.
 
 The epoch frame of a long-running primary can be more than 2^40 beyond its followers' logs. They store its LSN with the members, so a forced promotion now jumps from there.
 
-- **Tests:** `repeated_rollbacks_of_a_single_node_across_restarts_reuse_no_lsn`, `restart_skips_a_range_of_lsns_if_the_clock_is_behind_or_far_ahead`, and the model's `asynchronous-rollback`.
-
-## Still open
-
-An independent reader (a model) found these by reading. None has a test yet, and a node could detect each, because the clock's readings differ.
-
-- An image from before the upgrade has no stored start of its epoch, so every start from it gets the same LSN.
-- A gap of 2^40 or more is rounded to a multiple of 2^24, so that it is not taken for a jump. After 12.7 days of uptime, two starts within 16.8 s therefore get the same LSN.
-- A clock that shows no progress, or an image of a database that has never started, falls back to a fixed gap.
+- **Tests:** `repeated_rollbacks_of_a_single_node_across_restarts_reuse_no_lsn`, `rollbacks_to_before_the_upgrade_reuse_no_lsn`, `rollbacks_after_a_long_uptime_reuse_no_lsn`,
+  `rollbacks_with_a_clock_that_is_behind_or_far_ahead_reuse_no_lsn`, `lsn_that_a_restart_after_a_month_has_skipped_restores_the_state_before_it`, and the model's `asynchronous-rollback`.

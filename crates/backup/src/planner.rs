@@ -5,7 +5,9 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use object_store::path::Path as ObjectPath;
-use waybill_engine::{CheckpointPin, STORE_DIRECTORY_NAME, is_election_gap};
+use waybill_engine::{
+    CheckpointPin, Epoch, STORE_DIRECTORY_NAME, get_epoch, has_election_gap, is_election_gap,
+};
 use waybill_store::CheckpointFile;
 use waybill_wal::{LogPosition, Lsn};
 
@@ -167,7 +169,7 @@ impl Planner {
         // A checkpoint also covers the frames of open imports after its commit, which change no row.
         let mut candidates = self.inventory.checkpoints.clone();
         candidates.retain(|object| (object.commit_lsn..object.position_lsn).contains(&lsn));
-        let mut end_lsns = Vec::new();
+        let (mut end_lsns, mut gap_epochs) = (Vec::new(), Vec::new());
         for object in candidates {
             let Some(checkpoint) = self.load_checkpoint(object).await? else {
                 continue;
@@ -175,9 +177,12 @@ impl Planner {
             let epochs = checkpoint
                 .pin
                 .list_epochs(Path::new(STORE_DIRECTORY_NAME))?;
-            let mut epoch_gaps = (epochs.iter()).map(|epoch| (epoch.previous_lsn, epoch.first_lsn));
-            match epoch_gaps.find(contains_lsn) {
-                Some(gap) => gaps.push(gap),
+            let get_gap = |epoch: &Epoch| (epoch.previous_lsn, epoch.first_lsn);
+            match epochs.iter().find(|epoch| contains_lsn(&get_gap(epoch))) {
+                Some(epoch) => {
+                    gaps.push(get_gap(epoch));
+                    gap_epochs.push(*epoch);
+                }
                 None => end_lsns.push(object.position_lsn),
             }
         }
@@ -192,12 +197,31 @@ impl Planner {
         let Some((before, after)) = gaps.max_by_key(|&(_, after)| after) else {
             return Ok(None);
         };
+        let is_election = match gap_epochs.iter().find(|epoch| epoch.first_lsn == after) {
+            Some(epoch) => has_election_gap(epoch),
+            None if is_election_gap(after - before - 1) => true,
+            None => {
+                (self.read_logged_epoch(after).await?).is_some_and(|epoch| has_election_gap(&epoch))
+            }
+        };
         ensure!(
-            is_election_gap(after - before - 1),
+            is_election,
             "cannot restore LSN {lsn}: a forced promotion or a restore discarded it, and the history \
              continues from LSN {before} at LSN {after}; pass --lsn {before} for the last state before that"
         );
         Box::pin(self.plan_lsn(before)).await
+    }
+
+    /// Returns the epoch whose frame starts an intact log object at `first_lsn`.
+    async fn read_logged_epoch(&self, first_lsn: Lsn) -> Result<Option<Epoch>> {
+        let objects = self.inventory.log_objects.iter();
+        for object in objects.filter(|object| object.first_lsn == first_lsn) {
+            if let Some(batch) = ignore_corruption(self.repository.read_frames(object).await)? {
+                let frame = (&batch).into_iter().next();
+                return Ok(frame.and_then(|frame| get_epoch(&frame, object.previous.lsn)));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the restorable ranges, oldest first. They overlap where a promotion forked the log.

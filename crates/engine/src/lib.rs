@@ -85,8 +85,8 @@ pub use runtime::workers::Workers;
 pub use stage::{Stage, StepResult};
 pub use table_repair::{RepairError, RepairStatistics, TableRepair, answer_repair_request};
 pub use term::{
-    GENERATION_DISTANCE, TERM_LSN_GAP, get_election_lsn, get_restart_lsn, is_election_gap,
-    is_same_generation, list_jumps,
+    GENERATION_DISTANCE, TERM_LSN_GAP, get_election_epoch_id, get_election_lsn, has_election_gap,
+    is_election_gap, is_same_generation, list_jumps,
 };
 pub use trace::{
     Activity, ActivitySet, CommitBreakdown, CommitStage, Milestone, Trace, VoterTrace,

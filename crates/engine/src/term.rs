@@ -17,6 +17,10 @@ pub const TERM_LSN_GAP: Lsn = 1 << 24;
 /// The least number of LSNs that a promotion skips if it may discard commits.
 const MIN_JUMP_GAP: Lsn = (1 << 40) - 1;
 
+/// The bits of an epoch's id that mark the gap before it as that of an election.
+const ELECTION_MARK_MASK: u64 = (1 << 24) - 1;
+const ELECTION_MARK: u64 = 0x45_4c_43;
+
 /// Returns whether no forced promotion lies between `earlier_term` and `later_term`.
 pub fn is_same_generation(earlier_term: u64, later_term: u64) -> bool {
     later_term.saturating_sub(earlier_term) < GENERATION_DISTANCE
@@ -28,29 +32,35 @@ pub fn get_election_lsn(last_lsn: Lsn, last_term: u64, term: u64) -> Lsn {
     (last_lsn + 1).saturating_add(term_count.saturating_mul(TERM_LSN_GAP))
 }
 
-/// Returns the LSN of an election's epoch after the frame `last_lsn`: `min_lsn`, or slightly more if
-/// [`list_jumps`] would take that for a jump.
-pub fn get_restart_lsn(last_lsn: Lsn, min_lsn: Lsn) -> Lsn {
-    match min_lsn - last_lsn - 1 {
-        ..MIN_JUMP_GAP => min_lsn,
-        gap => last_lsn + 1 + gap.next_multiple_of(TERM_LSN_GAP),
+/// Returns the id of an epoch that skips `lsn_count` LSNs and gives up no commit. It is `random_id`,
+/// with a mark if `lsn_count` alone would indicate a jump.
+pub fn get_election_epoch_id(random_id: u64, lsn_count: Lsn) -> u64 {
+    match is_election_gap(lsn_count) {
+        true => random_id,
+        false => random_id & !ELECTION_MARK_MASK | ELECTION_MARK,
     }
 }
 
-/// Returns whether an election that gives up no commit can skip `lsn_count` LSNs.
+/// Returns whether no jump skips `lsn_count` LSNs, whatever the id of its epoch.
 pub fn is_election_gap(lsn_count: Lsn) -> bool {
     lsn_count < MIN_JUMP_GAP || lsn_count.is_multiple_of(TERM_LSN_GAP)
 }
 
+/// Returns whether the gap before `epoch` is that of an election that gives up no commit.
+pub fn has_election_gap(epoch: &Epoch) -> bool {
+    is_election_gap(epoch.first_lsn - epoch.previous_lsn - 1)
+        || epoch.id & ELECTION_MARK_MASK == ELECTION_MARK
+}
+
 /// Returns the `epochs` that give up commits: those of a forced promotion, of a restore, and of a
 /// primary that knows that it has lost frames. A restore keeps the term. An election skips fewer LSNs
-/// than the others, or a multiple of [`TERM_LSN_GAP`].
+/// than the others, or a multiple of [`TERM_LSN_GAP`], or has a mark in its id.
 pub fn list_jumps(epochs: &[Epoch]) -> impl Iterator<Item = &Epoch> {
     let pairs = epochs.windows(2).filter(|pair| {
         let gap = pair[1].first_lsn - pair[1].previous_lsn - 1;
         match pair[0].term == pair[1].term || !is_same_generation(pair[0].term, pair[1].term) {
             true => gap > 0,
-            false => !is_election_gap(gap),
+            false => !has_election_gap(&pair[1]),
         }
     });
     let first = (epochs.first()).filter(|epoch| epoch.first_lsn > epoch.previous_lsn + 1);
@@ -72,11 +82,15 @@ mod tests {
             (3, 9),
             (4, 777),
             (5, MIN_JUMP_GAP),
-            (6, get_restart_lsn(0, 3 << 40) - 1),
-            (7 + GENERATION_DISTANCE, 1 << 40),
+            (6, 3 << 40),
+            (7, (3 << 40) + 5),
+            (8 + GENERATION_DISTANCE, 1 << 40),
         ] {
             epochs.push(Epoch {
-                id: epochs.len() as u64,
+                id: match term {
+                    7 => get_election_epoch_id(u64::MAX, gap),
+                    _ => epochs.len() as u64,
+                },
                 term,
                 first_lsn: last_lsn + 1 + gap,
                 previous_lsn: last_lsn,
@@ -84,6 +98,6 @@ mod tests {
             last_lsn += gap + 10;
         }
         let ids: Vec<u64> = list_jumps(&epochs).map(|epoch| epoch.id).collect();
-        assert_eq!(ids, [2, 4, 6]);
+        assert_eq!(ids, [2, 4, 7]);
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use waybill_engine::{Database, DiskLevel, LoggedMembership, Voter};
+use waybill_wal::Lsn;
 
 use super::{NodeState, Phase};
 use crate::log_view::{
@@ -12,7 +13,17 @@ use crate::log_view::{
 };
 use crate::node_file::NodeRecord;
 use crate::protocol::{LogRank, MemberList, MemberState};
-use crate::{Peer, Role};
+use crate::{JUMP_LENGTH, Peer, Role};
+
+/// 2026-12-01T00:00:00Z. This is more than `JUMP_LENGTH` microseconds before any node file has stored
+/// the time of an election.
+const DEFAULT_EPOCH_TIME_US: u64 = 1_796_083_200_000_000;
+
+/// Returns the LSN and the time that replace an election which an earlier release has not stored.
+/// Disk images from different times get the same, unless their `log` crosses a multiple of `JUMP_LENGTH`.
+fn get_default_epoch_start(log: LogRank) -> (Lsn, u64) {
+    (log.lsn - log.lsn % JUMP_LENGTH, DEFAULT_EPOCH_TIME_US)
+}
 
 impl NodeState {
     /// Returns what this node tells its peers about itself.
@@ -60,6 +71,7 @@ impl NodeState {
                 .is_some_and(|database| applied_lsn >= find_lsn_before_empty_epochs(database)),
             // The time in microseconds advances faster than any log.
             unreached_lsn: (record.extension.epoch_start)
+                .or(log.filter(|log| log.lsn > 0).map(get_default_epoch_start))
                 .map(|(lsn, time_us)| lsn + self.get_unix_time_us().saturating_sub(time_us)),
             is_copy: record.is_copy,
             is_trusted: self.options.trust_copied_directory,

@@ -152,7 +152,7 @@ pub struct MemberState {
     /// Whether `log` holds nothing after `applied_lsn` but epoch frames.
     pub is_replayed: bool,
     /// An LSN that its directory cannot have reached since it won `led_term`, even in a later state
-    /// of its disk. `None` if it has not stored the time of that election.
+    /// of its disk. `None` if it has neither a log nor the time of that election.
     pub unreached_lsn: Option<Lsn>,
     /// Whether its directory is a file-level copy, which votes only in a forced promotion.
     pub is_copy: bool,

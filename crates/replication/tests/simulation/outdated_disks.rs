@@ -1,17 +1,20 @@
 //! An old or empty primary never wipes or forks a follower, and does not serve once it knows.
 
+use std::path::Path;
 use std::time::Duration;
 
 use waybill_cluster_driver::Invariant;
-use waybill_engine::TERM_LSN_GAP;
+use waybill_engine::{TERM_LSN_GAP, list_jumps};
 use waybill_faultfs::FaultFileSystem;
 use waybill_replication::{AdminCommand, State, Unavailable, WaitReason};
+use waybill_vfs::{FileSystem, OpenMode, SealedFormat};
 
 use crate::cluster::{Cluster, PRIMARY, create_primary_disk};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster, has_same_data};
-use crate::support::{format_put, get_digest, submit_command};
+use crate::support::{CREATE_TABLE, DATA_DIRECTORY, format_put, get_digest, submit_command};
 
 const FOLLOWER: usize = 1;
+const DAY_S: i64 = 86_400;
 
 /// Returns a converged cluster, and a backup of the primary that lacks the last commits.
 fn create_cluster_with_backup(
@@ -553,45 +556,107 @@ fn commit_after_restart(cluster: &mut Cluster, disk: Option<FaultFileSystem>) ->
     cluster.get_database(PRIMARY).get_applied_lsn()
 }
 
-#[test]
-fn repeated_rollbacks_of_a_single_node_across_restarts_reuse_no_lsn() {
-    let mut cluster = Cluster::new();
+/// Starts from the current disk several times. No start may accept an LSN of an earlier one.
+fn assert_rollbacks_reuse_no_lsn(cluster: &mut Cluster) {
     cluster.permit_violations(&SINGLE_NODE_ROLLBACK_VIOLATIONS);
     let (backup, mut lost_lsns) = (cluster.machines[PRIMARY].disk.clone_disk(), Vec::new());
     for restart_count in [3, 1, 0, 2] {
-        let lsn = commit_after_restart(&mut cluster, Some(backup.clone_disk()));
+        let lsn = commit_after_restart(cluster, Some(backup.clone_disk()));
         let database = cluster.get_database(PRIMARY);
         for &lost_lsn in &lost_lsns {
             let result = database.check_lsn_is_in_history(lost_lsn);
             assert!(result.is_err(), "LSN {lost_lsn} is not below {lsn}");
         }
+        assert_eq!(list_jumps(&database.get_epochs()).next(), None);
+        assert!(lsn < 1 << 52, "LSN {lsn} is beyond 2^52");
         drop(database);
         lost_lsns.push(lsn);
-        lost_lsns.extend((0..restart_count).map(|_| commit_after_restart(&mut cluster, None)));
+        lost_lsns.extend((0..restart_count).map(|_| commit_after_restart(cluster, None)));
     }
 }
 
 #[test]
-fn restart_skips_a_range_of_lsns_if_the_clock_is_behind_or_far_ahead() {
-    for skew_s in [-3600, 1 << 33] {
+fn repeated_rollbacks_of_a_single_node_across_restarts_reuse_no_lsn() {
+    assert_rollbacks_reuse_no_lsn(&mut Cluster::new());
+}
+
+/// Rewrites the node file of a first epoch without the extension, which earlier releases lack.
+fn remove_epoch_start(disk: &FaultFileSystem) {
+    let format = SealedFormat {
+        magic: *b"WBNODEFL",
+        version: 5,
+    };
+    let path = Path::new(DATA_DIRECTORY).join("node");
+    let bytes = format.read_file(disk, &path).unwrap().unwrap();
+    let (_, rest) = postcard::take_from_bytes::<u128>(&bytes).unwrap();
+    // `Some`, LSN 1, a time of 8 bytes, and no lost ids.
+    let (record, extension) = rest.split_at(rest.len() - 11);
+    assert_eq!(extension[..2], [1, 1]);
+    let temporary_path = path.with_added_extension("tmp");
+    disk.open(&temporary_path, OpenMode::Create).unwrap();
+    let identity = disk.get_file_identity(&temporary_path).unwrap();
+    let bytes = [&postcard::to_stdvec(&identity).unwrap(), record].concat();
+    format.write_file(disk, &path, &bytes).unwrap();
+}
+
+#[test]
+fn rollbacks_to_before_the_upgrade_reuse_no_lsn() {
+    for step_s in [0, 50 * 365 * DAY_S] {
+        let mut cluster = Cluster::new();
+        cluster.crash_node(PRIMARY);
+        remove_epoch_start(&cluster.machines[PRIMARY].disk);
+        cluster.machines[PRIMARY].clock.set_unix_time_step(step_s);
+        assert_rollbacks_reuse_no_lsn(&mut cluster);
+    }
+}
+
+#[test]
+fn rollbacks_after_a_long_uptime_reuse_no_lsn() {
+    for step_s in [13 * DAY_S, 50 * 365 * DAY_S] {
+        let mut cluster = Cluster::new();
+        cluster.machines[PRIMARY].clock.set_unix_time_step(step_s);
+        assert_rollbacks_reuse_no_lsn(&mut cluster);
+    }
+}
+
+#[test]
+fn rollbacks_with_a_clock_that_is_behind_or_far_ahead_reuse_no_lsn() {
+    for step_s in [-3600, 1 << 33] {
+        let mut cluster = Cluster::new();
+        cluster.machines[PRIMARY].clock.set_unix_time_step(step_s);
+        assert_rollbacks_reuse_no_lsn(&mut cluster);
+    }
+}
+
+#[test]
+fn restart_skips_a_bounded_range_of_lsns_if_the_clock_is_behind_or_far_ahead() {
+    for step_s in [-3600, 1 << 33] {
         let mut cluster = Cluster::new();
         let lsn = cluster.get_database(PRIMARY).get_applied_lsn();
-        cluster.machines[PRIMARY].clock.set_unix_time_step(skew_s);
-        assert_eq!(
-            commit_after_restart(&mut cluster, None),
-            lsn + TERM_LSN_GAP + 2
-        );
+        cluster.machines[PRIMARY].clock.set_unix_time_step(step_s);
+        let gap = commit_after_restart(&mut cluster, None) - lsn - 2;
+        assert!((TERM_LSN_GAP..TERM_LSN_GAP + (1 << 39)).contains(&gap));
     }
 }
 
+/// No node can detect this: see `docs/promises.md`.
 #[test]
-fn rollback_across_a_restart_reuses_lsns_if_the_clock_shows_no_progress() {
+fn rollback_of_disk_and_clock_reuses_lsns() {
+    // Both clusters start from the same bytes at the same virtual time.
+    let lsns = [(); 2].map(|()| commit_after_restart(&mut Cluster::new(), None));
+    assert_eq!(lsns[0], lsns[1]);
+}
+
+/// A new database begins at LSN 1: see `docs/promises.md`.
+#[test]
+fn rollback_to_before_the_first_start_reuses_lsns() {
     let mut cluster = Cluster::new();
     cluster.permit_violations(&SINGLE_NODE_ROLLBACK_VIOLATIONS);
-    let backup = cluster.machines[PRIMARY].disk.clone_disk();
-    cluster.machines[PRIMARY].clock.set_unix_time_step(-3600);
-    let lost_lsn = commit_after_restart(&mut cluster, None);
-    assert_eq!(commit_after_restart(&mut cluster, Some(backup)), lost_lsn);
+    let lost_lsn = cluster.get_database(PRIMARY).get_applied_lsn();
+    cluster.restart_node(PRIMARY, Some(create_primary_disk(1)));
+    cluster.wait_for_state(PRIMARY, State::Serving);
+    cluster.execute_command(CREATE_TABLE);
+    assert_eq!(cluster.get_database(PRIMARY).get_applied_lsn(), lost_lsn);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use waybill_testkit::Process;
 use crate::harness::{
     ASYNCHRONOUS, Connection, Load, Node, Output, TestCluster, assert_contains, build_command,
     dump_frames, is_running, report_skip, run_command, run_in_directory, send_signal,
-    start_with_clock_behind, wait_until,
+    start_with_frozen_clock, wait_until,
 };
 
 #[test]
@@ -173,14 +173,11 @@ fn verify_reports_one_differing_value_at_equal_lsn() {
     original.kill();
     let mut copy = Node::new(original.disk.take_snapshot(), "");
     // The copy would follow an original that runs at its start.
-    let _clocks = [&mut copy, &mut original].map(start_with_clock_behind);
-    for (value, node) in [&copy, &original].into_iter().enumerate() {
-        assert_eq!(
-            node.connect()
-                .execute(&format!("COMMIT - PUT t a 1 n {value}")),
-            "16777220"
-        );
-    }
+    let _clocks = [&mut copy, &mut original].map(start_with_frozen_clock);
+    let lsns = [(0, &copy), (1, &original)].map(|(value, node)| {
+        (node.connect()).execute_for_number(&format!("COMMIT - PUT t a 1 n {value}"))
+    });
+    assert_eq!(lsns[0], lsns[1]);
     let arguments = format!("verify --address {},{}", original.address, copy.address);
     let output = run_command(&mut build_command(&arguments));
     assert!(output.expect_status(3).stderr.contains("the nodes differ"));
@@ -200,7 +197,7 @@ fn verify_names_the_first_and_the_last_key_that_differ() {
     let mut copy = Node::new(original.disk.take_snapshot(), "");
     let commits = ["DELETE t 07/00123", "PUT t 31/00999 1 n 1"];
     // The copy would follow an original that runs at its start.
-    let _clocks = [&mut copy, &mut original].map(start_with_clock_behind);
+    let _clocks = [&mut copy, &mut original].map(start_with_frozen_clock);
     for (operation, node) in commits.into_iter().zip([&copy, &original]) {
         node.connect()
             .execute_for_number(&format!("COMMIT - {operation}"));

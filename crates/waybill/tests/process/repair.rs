@@ -9,7 +9,7 @@ use waybill_wal::{BatchBuilder, FrameKind, LogScanner};
 use crate::failover::{NO_ELECTION, start_cluster};
 use crate::harness::{
     Disk, Node, Output, assert_contains, build_command, flip_bit, generate_listen_address,
-    overwrite_bytes, run_command, run_in_directory, start_with_clock_behind, wait_until,
+    overwrite_bytes, run_command, run_in_directory, start_with_frozen_clock, wait_until,
 };
 
 pub fn run_repair(node: &Node, source: &Node, arguments: &str) -> Output {
@@ -150,7 +150,7 @@ fn frames_of_forked_or_foreign_history_are_refused() {
     primary.kill();
     let mut fork = Node::new(primary.disk.take_snapshot(), "");
     // The fork would follow an original that runs at its start.
-    let _clocks = [&mut fork, &mut primary].map(start_with_clock_behind);
+    let _clocks = [&mut fork, &mut primary].map(start_with_frozen_clock);
     for node in [&fork, &primary] {
         node.connect().put_rows("a/", 1);
     }

@@ -1,6 +1,6 @@
 //! The epoch frame of a candidate that has won: its LSN and its membership.
 
-use waybill_engine::{EpochStart, Membership, Voter, get_election_lsn, get_restart_lsn};
+use waybill_engine::{EpochStart, Membership, Voter, get_election_epoch_id, get_election_lsn};
 use waybill_wal::Lsn;
 
 use super::{AttemptError, Plan, Stage, Victory};
@@ -17,6 +17,18 @@ pub const JUMP_LENGTH: Lsn = 1 << 40;
 /// Clients in JavaScript would round a larger LSN.
 const MAX_LSN: Lsn = 1 << 53;
 
+/// No reading of a clock takes the LSNs of an ordinary election beyond this.
+const MAX_RESTART_LSN: Lsn = MAX_LSN / 2;
+/// A start with a wrong clock skips at most the LSNs left below `MAX_RESTART_LSN`, divided by this.
+const WRONG_CLOCK_DIVISOR: u64 = 1 << 13;
+
+/// Returns an LSN from `min_lsn` on, for a clock whose reading `time_us` is known to be wrong. Starts
+/// from one disk are as many LSNs apart as their readings are microseconds, modulo up to 6.4 days.
+fn get_wrong_clock_lsn(min_lsn: Lsn, time_us: u64) -> Lsn {
+    let period_us = MAX_RESTART_LSN.saturating_sub(min_lsn) / WRONG_CLOCK_DIVISOR;
+    min_lsn + time_us.checked_rem(period_us).unwrap_or(0)
+}
+
 fn needs_jump(support: &Support<'_>, mandate: Mandate) -> bool {
     mandate != Mandate::Ordinary || support.may_lack_unshipped_commits()
 }
@@ -31,19 +43,20 @@ pub(in crate::failover) fn choose_epoch_lsn(
     repeats_promotion: bool,
 ) -> Result<Lsn, WaitStatus> {
     let last = support.get_own_state().log.unwrap_or_default();
+    let time_us = context.node.get_unix_time_us();
     // A wrong clock must not use up the LSNs.
     let unreached_lsn = (support.list_restarted_primaries())
         .filter_map(|state| state.unreached_lsn)
-        .filter(|lsn| (last.lsn + 2..MAX_LSN / 2).contains(lsn))
+        .filter(|lsn| (last.lsn + 2..MAX_RESTART_LSN).contains(lsn))
         .max();
     if !needs_jump(support, mandate) {
         let election_lsn = get_election_lsn(last.lsn, last.term, term);
-        let restart_lsn = unreached_lsn.map(|lsn| get_restart_lsn(last.lsn, lsn));
-        return Ok(match support.get_membership().is_synchronous() {
-            _ if support.is_first_epoch() => restart_lsn.unwrap_or(last.lsn + 1),
+        let has_restarted = last.lsn > 0 && support.list_restarted_primaries().next().is_some();
+        let is_synchronous = support.get_membership().is_synchronous() && !support.is_first_epoch();
+        return Ok(match is_synchronous {
             true => election_lsn,
-            false if support.list_restarted_primaries().next().is_none() => last.lsn + 1,
-            false => restart_lsn.unwrap_or(election_lsn),
+            false if !has_restarted => last.lsn + 1,
+            false => unreached_lsn.unwrap_or_else(|| get_wrong_clock_lsn(election_lsn, time_us)),
         });
     }
     // A history that the supporters do not know may have jumped from about the same LSN.
@@ -65,7 +78,6 @@ pub(in crate::failover) fn choose_epoch_lsn(
     let last_lsn = (ranks.map(|rank| rank.lsn).chain(unreached_lsn)).fold(last.lsn, Lsn::max);
     // The remainder by `JUMP_LENGTH` is the time in microseconds, which advances faster than any log.
     let min_lsn = last_lsn + jump_count * JUMP_LENGTH;
-    let time_us = context.node.get_unix_time_us();
     let lsn = min_lsn + time_us.wrapping_sub(min_lsn) % JUMP_LENGTH;
     if lsn + JUMP_LENGTH > MAX_LSN {
         let message =
@@ -175,8 +187,13 @@ pub(super) fn start_epoch(
     let mut membership = create_membership(support, plan);
     membership.has_sync_opt_out |=
         node.options.sync_follower_count == Some(0) && !membership.is_synchronous();
+    let may_lose_commits = needs_jump(support, plan.mandate);
+    let last_lsn = support.get_own_state().log.unwrap_or_default().lsn;
     let epoch = EpochStart {
-        id: node.generate_id(),
+        id: match may_lose_commits {
+            true => node.generate_id(),
+            false => get_election_epoch_id(node.generate_id(), lsn - last_lsn - 1),
+        },
         term: plan.term,
         jump_lsn: Some(lsn),
         membership: Some(membership),
@@ -189,7 +206,7 @@ pub(super) fn start_epoch(
         supporter_ids: (support.get_supporters().iter())
             .map(|state| state.peer.node_id)
             .collect(),
-        may_lose_commits: needs_jump(support, plan.mandate),
+        may_lose_commits,
         is_restart: support.get_own_state().is_resuming,
         reply: None,
         is_removal: false,

@@ -76,11 +76,17 @@ fn lsn_that_a_restart_after_a_month_has_skipped_restores_the_state_before_it() {
     let mut primary = Node::create_primary("");
     let lsn = primary.connect().execute_for_number("COMMIT - PUT t a 0");
     let digest = primary.connect().get_digest();
+    repository.back_up(&primary, "");
     primary.kill();
     let offset_path = preload_clock_library(&mut primary, &directory);
     overwrite_bytes(&offset_path, 0, &(30 * 86_400_i64).to_ne_bytes());
     primary.start();
+    primary.connect().execute_for_number("DB.CHECKPOINT");
     assert!(primary.connect().execute_for_number("COMMIT - PUT t b 0") > 1 << 40);
-    repository.back_up(&primary, "");
-    repository.assert_restores(&(lsn + 1000, digest));
+
+    // The first has the gap between two log objects, and the second within its checkpoint.
+    for repository in [repository, Repository::create()] {
+        repository.back_up(&primary, "");
+        repository.assert_restores(&(lsn + 1000, digest.clone()));
+    }
 }

@@ -7,7 +7,7 @@ use waybill_client::{Client, ErrorCode};
 
 use crate::change_feed::resolve_cursor;
 use crate::harness::{
-    Node, Repository, assert_contains, build_command, run_command, start_with_clock_behind,
+    Node, Repository, assert_contains, build_command, run_command, start_with_frozen_clock,
 };
 
 fn run_tail(node: &Node, cursor: &str) -> crate::harness::Output {
@@ -41,7 +41,7 @@ fn restore_twice_at_same_lsn() -> (String, [Node; 2]) {
         fs::write(directory.join("0-4000000000000000"), "").unwrap();
         let (output, mut node) = repository.run_restore("");
         output.expect_status(0);
-        start_with_clock_behind(&mut node);
+        start_with_frozen_clock(&mut node);
         fs::remove_dir_all(&directory).unwrap();
         node
     });

@@ -8,7 +8,8 @@ use tempfile::TempDir;
 
 use super::{Node, run_command};
 
-/// Adds the seconds in `$CLOCK_OFFSET_FILE` to the wall clock of a process.
+/// Adds the seconds in `$CLOCK_OFFSET_FILE` to the wall clock of a process. With `$CLOCK_IS_FROZEN`,
+/// they are its constant reading.
 const CLOCK_LIBRARY_SOURCE: &str = r#"
 #include <fcntl.h>
 #include <stdlib.h>
@@ -17,11 +18,14 @@ const CLOCK_LIBRARY_SOURCE: &str = r#"
 #include <time.h>
 #include <unistd.h>
 static volatile long *offset_s;
+static int is_frozen;
 __attribute__((constructor)) static void map_offset(void) {
+    is_frozen = getenv("CLOCK_IS_FROZEN") != 0;
     offset_s = mmap(0, 8, PROT_READ, MAP_SHARED, open(getenv("CLOCK_OFFSET_FILE"), O_RDONLY), 0);
 }
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int status = syscall(SYS_clock_gettime, clock, time);
+    if (is_frozen && clock == CLOCK_REALTIME) *time = (struct timespec){0};
     if (offset_s && clock == CLOCK_REALTIME) time->tv_sec += *offset_s;
     return status;
 }
@@ -43,12 +47,13 @@ pub fn preload_clock_library(primary: &mut Node, directory: &TempDir) -> PathBuf
     offset_path
 }
 
-/// Starts `primary` with a clock that is behind its last election. All copies of its disk then
+/// Starts `primary` with a clock that is frozen before its last election. All copies of its disk then
 /// continue at the same LSN. Returns the directory of the clock library.
-pub fn start_with_clock_behind(primary: &mut Node) -> TempDir {
+pub fn start_with_frozen_clock(primary: &mut Node) -> TempDir {
     let directory = TempDir::new().unwrap();
     let offset_path = preload_clock_library(primary, &directory);
-    fs::write(offset_path, (-3600i64).to_ne_bytes()).unwrap();
+    fs::write(offset_path, 1_700_000_000_i64.to_ne_bytes()).unwrap();
+    primary.environment.push(("CLOCK_IS_FROZEN", "1".into()));
     primary.start();
     directory
 }

@@ -18,7 +18,7 @@ use std::io::Write;
 use std::time::{Duration, Instant};
 
 pub use browser::Browser;
-pub use clock::{preload_clock_library, start_with_clock_behind};
+pub use clock::{preload_clock_library, start_with_frozen_clock};
 pub use cluster::TestCluster;
 pub use command::{
     Output, build_command, dump_frames, is_running, run_command, run_in_directory, send_signal,
