@@ -46,14 +46,26 @@ A start stores its own reading, so a clock that stays wrong pays that gap once.
 **What remains.** If the clock is set back with the disk, the process reads the same bytes, answers and time as the first start from that image did. A random gap would make reuse improbable there too,
 but would cost LSNs at every restart, and lose the certainty that a correct clock gives. Above 2^52, a restart skips only 2^24 per term.
 
-An image from between `init` and the first start begins at LSN 1 each time. That is a choice, not a proof: `init` could store its time, as a restore does, but then no database would begin at LSN 1,
-which the manual promises and its examples show. A prototype failed 8 of the first 200 process tests, whose causes were not examined.
-Such an image holds no data, and an image from before `init` would repeat the LSNs anyway, under another database id.
+### An image of a new database
+
+An image from between `init` and the first start began at LSN 1 each time. That was filed as undetectable, by the argument that this entry rejects above. A machine image with an
+initialized directory is a likely way to get one. `init` now stores LSN 0 and its time, as a restore does, so the first epoch is on the same line as any restart.
+
+| Option | Verdict |
+|---|---|
+| Begin at LSN 1 within a second of `init` | Two starts fit into that second, and a slow machine would change the LSNs of a script |
+| Store the time only in `waybill init` | `waybill cluster` and `--bootstrap` can fail between the creation and the first election, and leave such an image |
+| Skip LSNs in every new database | The tutorial's LSNs would differ on each run |
+| **Always store it, and tell the start for which the database was created** | **Built.** That start has no predecessor, so `waybill cluster` and `--bootstrap` still begin at LSN 1. `cluster` passes a hidden `--first-start` once |
+
+With the gap in every primary, 516 of 540 process tests passed. Of the others, 23 have a literal LSN or take one for a count, and one is a race that had failed before. So the harness passes that flag too.
+The random simulation never does. A first epoch with a gap is no jump for a backup, unless the gap is that of a restore.
+The cost: after `init`, `MINLSN 1` and the feed cursor 1 get `DIVERGED`, like any skipped LSN. The cursor 0 is still the beginning.
 
 **Two consequences.** A backup that held the lost commits was the only witness of such a rollback, and refused the node because it had other frames at those LSNs. With the gap it took the rollback for a promotion and went on,
 which two existing tests showed. It now refuses archived frames inside the gap of an election.
 
 The epoch frame of a long-running primary can be more than 2^40 beyond its followers' logs. They store its LSN with the members, so a forced promotion now jumps from there.
 
-- **Tests:** `repeated_rollbacks_of_a_single_node_across_restarts_reuse_no_lsn`, `rollbacks_to_before_the_upgrade_reuse_no_lsn`, `rollbacks_after_a_long_uptime_reuse_no_lsn`,
+- **Tests:** `repeated_rollbacks_of_a_single_node_across_restarts_reuse_no_lsn`, `rollbacks_to_before_the_upgrade_reuse_no_lsn`, `rollbacks_after_a_long_uptime_reuse_no_lsn`, `rollbacks_to_before_the_first_start_reuse_no_lsn`,
   `rollbacks_with_a_clock_that_is_behind_or_far_ahead_reuse_no_lsn`, `lsn_that_a_restart_after_a_month_has_skipped_restores_the_state_before_it`, and the model's `asynchronous-rollback`.

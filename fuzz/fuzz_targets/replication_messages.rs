@@ -82,11 +82,12 @@ fn start_node(follow: Option<&str>) -> Arc<NodeState> {
     let file_system = FaultFileSystem::with_seed(0).to_shared();
     let (directory, database) = (Path::new(DATA_DIRECTORY), get_database_options());
     if follow.is_none() {
-        initialize_node_with_ids(&file_system, directory, DATABASE_ID, NodeId(1)).unwrap();
+        initialize_node_with_ids(&file_system, directory, DATABASE_ID, NodeId(1), 0).unwrap();
     }
     let options = NodeOptions {
         data_directory: directory.into(),
         follow: follow.map(str::to_owned),
+        is_first_start: true,
         database,
         ..NodeOptions::default()
     };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use waybill_engine::Clock;
 
 /// The terms and LSNs of a forced promotion derive from the Unix time, so it has a realistic size.
-const START_UNIX_TIME_S: u64 = 1_800_000_000;
+pub const START_UNIX_TIME_S: u64 = 1_800_000_000;
 
 /// The time since the start of a cluster, in whole microseconds. Clones share it.
 #[derive(Clone, Default)]

@@ -27,9 +27,12 @@ pub enum Invariant {
     /// A forced promotion gives up only commits that none of its supporters holds, or that an earlier
     /// primary in its history has lost.
     ForcedLoss,
-    /// `NoLoss` and `UniqueLsn` also hold for the commits that an asynchronous primary has shown to
-    /// no other node. An old or second directory of that primary can break this undetectably.
+    /// `NoLoss` also holds for the commits that an asynchronous primary has shown to no other node.
+    /// An old or second directory of that primary can break this undetectably.
     NoUnshippedLoss,
+    /// `UniqueLsn` also holds for those commits. Only a clone that runs beside its original, or a
+    /// clock that goes back, can break this.
+    UniqueUnshippedLsn,
     /// A node that reports a lag has applied all that was acknowledged longer ago than that. Only a
     /// promotion without a majority, or a clock that stops, can break this.
     FreshRead,
@@ -135,9 +138,7 @@ impl History {
         if let (Ok(_), Some(epoch)) = (node.get_writable(), epochs.last()) {
             tree.record_writable_epoch(tree.indexes_by_id[&epoch.id]);
         }
-        // A read waits for the commits that its node has acknowledged.
-        let acknowledged_lsn = database.get_acknowledged_lsn();
-        let lsn = database.load_view().get_lsn().max(acknowledged_lsn);
+        let lsn = (database.load_view().get_lsn()).max(database.get_acknowledged_lsn());
         if node.get_readable().is_ok()
             && let Some(end) = tree.find_log_end(&epochs, lsn)
         {
@@ -147,9 +148,8 @@ impl History {
             if node.get_writable().is_ok() {
                 tree.record_acknowledgement(now, end);
             }
-            let applied =
-                tree.find_log_end(&epochs, database.get_applied_lsn().max(acknowledged_lsn));
-            tree.check_lag(now, index, applied.unwrap_or(end), status.lag);
+            let read_end = tree.find_log_end(&epochs, driver.get_read_lsn());
+            tree.check_lag(now, index, read_end.unwrap_or(end), status.lag);
             tree.poll_latest_read(index, node, &epochs, database.get_applied_lsn());
         } else {
             tree.latest_reads.remove(&index);
@@ -453,7 +453,7 @@ impl EpochTree {
         let first_lsn = record.epoch.first_lsn.max(later.epoch.first_lsn) + 1;
         let invariant = match later.exposed_lsn >= first_lsn {
             true if record.shipped_lsn >= first_lsn => Invariant::UniqueLsn,
-            true if record.exposed_lsn >= first_lsn => Invariant::NoUnshippedLoss,
+            true if record.exposed_lsn >= first_lsn => Invariant::UniqueUnshippedLsn,
             _ => return,
         };
         let (epoch, later) = (record.epoch, later.epoch);

@@ -16,7 +16,7 @@ use std::ops::Range;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-pub use clock::{NodeClock, VirtualTime};
+pub use clock::{NodeClock, START_UNIX_TIME_S, VirtualTime};
 pub use history::{History, Invariant, InvariantViolation};
 pub use network::{Jitter, Network, Slowdown, Socket, StreamFault};
 pub use node_driver::NodeDriver;

@@ -92,6 +92,14 @@ impl NodeDriver {
         self.node.get_status(self.get_time())
     }
 
+    /// Returns the LSN that a read which starts now includes at least, by the rule that the server uses.
+    pub fn get_read_lsn(&self) -> u64 {
+        match self.node.find_unapplied_acknowledgement() {
+            Some((_, lsn)) => lsn,
+            None => (self.node.get_database()).map_or(0, |database| database.get_applied_lsn()),
+        }
+    }
+
     /// Returns the connection to the upstream, if one is open.
     pub fn get_stream(&self) -> Option<&Socket> {
         self.stream.as_ref()

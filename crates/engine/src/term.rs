@@ -63,7 +63,10 @@ pub fn list_jumps(epochs: &[Epoch]) -> impl Iterator<Item = &Epoch> {
             false => !has_election_gap(&pair[1]),
         }
     });
-    let first = (epochs.first()).filter(|epoch| epoch.first_lsn > epoch.previous_lsn + 1);
+    let first = epochs.first().filter(|epoch| match epoch.previous_lsn {
+        0 => !has_election_gap(epoch),
+        previous_lsn => epoch.first_lsn > previous_lsn + 1,
+    });
     first.into_iter().chain(pairs.map(|pair| &pair[1]))
 }
 
@@ -77,7 +80,7 @@ mod tests {
         let mut last_lsn = 0;
         // (term, skipped LSNs)
         for (term, gap) in [
-            (1, 0),
+            (1, 5000),
             (3, 2 * TERM_LSN_GAP),
             (3, 9),
             (4, 777),

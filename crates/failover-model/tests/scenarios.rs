@@ -5,9 +5,10 @@ use waybill_failover_model::{SAFE_SCENARIOS, UNSAFE_SCENARIOS, explore_states};
 const THREAD_COUNT: usize = 2;
 
 /// Each has fewer than two million states.
-const SMALL_SCENARIO_NAMES: [&str; 11] = [
+const SMALL_SCENARIO_NAMES: [&str; 12] = [
     "asynchronous-pair",
     "asynchronous-rollback",
+    "forced-after-clone",
     "forced-asynchronous-pair",
     "forced-long-tail",
     "named-follower",
@@ -19,16 +20,36 @@ const SMALL_SCENARIO_NAMES: [&str; 11] = [
     "three-voters",
 ];
 
+fn assert_scenario_is_safe(name: &str) {
+    let scenario = SAFE_SCENARIOS.iter().find(|it| it.format_name() == name);
+    let outcome = explore_states(scenario.unwrap(), THREAD_COUNT);
+    if let Some((invariant, trace)) = &outcome.violation {
+        panic!("{name}: {invariant}\n{trace}");
+    }
+    assert!(outcome.is_safe(), "{name}: {outcome:?}");
+}
+
 #[test]
 fn small_scenarios_violate_no_invariant() {
-    for name in SMALL_SCENARIO_NAMES {
-        let scenario = SAFE_SCENARIOS.iter().find(|it| it.format_name() == name);
-        let outcome = explore_states(scenario.unwrap(), THREAD_COUNT);
-        if let Some((invariant, trace)) = &outcome.violation {
-            panic!("{name}: {invariant}\n{trace}");
-        }
-        assert!(outcome.is_safe(), "{name}: {outcome:?}");
-    }
+    SMALL_SCENARIO_NAMES
+        .into_iter()
+        .for_each(assert_scenario_is_safe);
+}
+
+#[test]
+fn clone_during_the_rise_of_k_violates_no_invariant() {
+    assert_scenario_is_safe("growth");
+}
+
+#[test]
+fn early_shipping_violates_no_invariant() {
+    assert_scenario_is_safe("early-shipping");
+    assert_scenario_is_safe("early-shipping-and-opt-out");
+}
+
+#[test]
+fn early_shipping_before_a_forced_promotion_violates_no_invariant() {
+    assert_scenario_is_safe("early-shipping-and-forced");
 }
 
 #[test]

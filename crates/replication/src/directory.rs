@@ -9,7 +9,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use waybill_engine::{
-    LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, create_database, release_reserve_file,
+    Clock, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, SystemClock, create_database,
+    release_reserve_file,
 };
 use waybill_vfs::{FileSystem, IoContext, SharedFileSystem, StorageError};
 use waybill_wal::DatabaseId;
@@ -39,18 +40,21 @@ pub fn initialize_node(
     directory: &Path,
 ) -> Result<DatabaseId, NodeError> {
     let (database_id, node_id) = (DatabaseId(rand::random()), NodeId(rand::random()));
-    initialize_node_with_ids(file_system, directory, database_id, node_id)?;
+    let time_us = SystemClock.get_unix_time().as_micros() as u64;
+    initialize_node_with_ids(file_system, directory, database_id, node_id, time_us)?;
     Ok(database_id)
 }
 
-/// As [`initialize_node`], with identifiers that the caller chooses.
+/// As [`initialize_node`], with identifiers and a time that the caller chooses.
 pub fn initialize_node_with_ids(
     file_system: &SharedFileSystem,
     directory: &Path,
     database_id: DatabaseId,
     node_id: NodeId,
+    unix_time_us: u64,
 ) -> Result<(), NodeError> {
-    let primary = NewPrimary::begin(file_system, directory, node_id)?;
+    let mut primary = NewPrimary::begin(file_system, directory, node_id)?;
+    primary.set_epoch_start(0, unix_time_us);
     create_database(file_system, directory, database_id)?;
     Ok(primary.finish(database_id, 0)?)
 }

@@ -32,6 +32,9 @@ pub struct NodeOptions {
     pub allow_stale_reads: bool,
     /// Declares the data directory current, so that the node forces its promotion if no election is possible.
     pub trust_copied_directory: bool,
+    /// Whether the database was created for this start, so that no other start can have issued an LSN.
+    /// The log then begins at LSN 1.
+    pub is_first_start: bool,
     /// The password and TLS settings of connections to other nodes.
     pub connector: Connector,
     /// Where a follower finds the log that its upstream no longer retains.

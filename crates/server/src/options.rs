@@ -91,6 +91,9 @@ pub struct ServeOptions {
     /// The number of nodes that divide the memory for their default `--memory-limit`
     #[arg(long, hide = true, value_name = "COUNT", default_value = "1")]
     pub(crate) colocated_node_count: NonZeroU64,
+    /// The caller has created the database for this start, so its log can begin at LSN 1
+    #[arg(long = "first-start", hide = true)]
+    pub(crate) is_first_start: bool,
     /// Log kept for followers and feed consumers, beyond what recovery needs [default: 4GiB, or a
     /// quarter of the table files while that is smaller than the free disk space]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
@@ -174,6 +177,7 @@ impl ServeOptions {
             declines_vote: self.no_vote,
             allow_stale_reads: self.allow_stale_reads,
             trust_copied_directory: self.trust_copied_directory,
+            is_first_start: self.is_first_start,
             connector,
             database: self.get_database_options(limits),
             timings: ReplicationTimings {

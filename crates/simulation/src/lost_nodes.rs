@@ -127,6 +127,10 @@ impl Cluster {
             let members = membership.list_members().chain(later_members);
             let lost_ids = nodes.list_lost_ids(members.chain(&self.world.forked_clones));
             waits.insert(WaitKind::Followers, lost_ids);
+        } else if waits.contains_key(&WaitKind::Voters) {
+            // While k rises, a named follower may lack that change, and a lost voter may have promoted it.
+            let lost_ids = nodes.list_lost_ids(&membership.followers);
+            waits.insert(WaitKind::Followers, lost_ids);
         }
         let lost_ids = nodes.list_lost_ids(membership.list_members());
         if has_primary

@@ -61,7 +61,7 @@ impl From<InvariantViolation> for Violation {
             Invariant::SinglePrimary => Check::SinglePrimary,
             Invariant::NoLoss | Invariant::NoUnshippedLoss => Check::NoLoss,
             Invariant::FreshRead | Invariant::LatestRead => Check::Freshness,
-            Invariant::UniqueLsn => Check::UniqueLsn,
+            Invariant::UniqueLsn | Invariant::UniqueUnshippedLsn => Check::UniqueLsn,
             Invariant::ForcedLoss => Check::ForcedLoss,
         };
         Self { check, detail }

@@ -80,6 +80,8 @@ pub(crate) struct World {
     pub has_stored_damage: bool,
     /// Whether the operator has run `promote --accept-data-loss` or `member remove --lost`.
     pub has_override: bool,
+    /// The start time of the last process on each machine that has got `promote --accept-data-loss`.
+    pub forcing_processes: BTreeMap<NodeIndex, Option<Duration>>,
     /// The destroyed clones that have halted their original, whose next election waits for them.
     pub forked_clones: Vec<Peer>,
     /// The members of all memberships so far, or `None` once one was synchronous.
@@ -107,6 +109,7 @@ impl World {
             cloned_indexes: Vec::new(),
             has_stored_damage: false,
             has_override: false,
+            forcing_processes: BTreeMap::new(),
             forked_clones: Vec::new(),
             named_ids: Some(BTreeSet::new()),
             changed_node_index: None,

@@ -118,11 +118,13 @@ fn column_changes_violate_no_check() {
         "replies: deduplicated with values",
         "replies: invalid",
     ];
-    check_seeds(
-        0..100,
-        Settings::from_seed_with_column_changes,
-        &expected_events,
-    );
+    for seeds in [0..30, 30..100] {
+        check_seeds(
+            seeds,
+            Settings::from_seed_with_column_changes,
+            &expected_events,
+        );
+    }
 }
 
 #[test]
@@ -140,7 +142,9 @@ fn indexes_violate_no_check() {
         "re-seeds completed before a crash",
         "terms with a primary",
     ];
-    check_seeds(0..100, Settings::from_seed_with_indexes, &expected_events);
+    for seeds in [0..30, 30..100] {
+        check_seeds(seeds, Settings::from_seed_with_indexes, &expected_events);
+    }
 }
 
 #[test]

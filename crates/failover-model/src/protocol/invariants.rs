@@ -1,6 +1,6 @@
 //! The properties that each state must have, and the goal of a search.
 
-use super::{Frame, FrameKind, Promise, State};
+use super::{Frame, FrameKind, Promise, State, TERMS_PER_GENERATION};
 use crate::scenario::Scenario;
 
 impl State {
@@ -45,12 +45,15 @@ impl State {
         let exposed_lsns = || {
             (0..frames.len())
                 .filter(|index| exposed_frames & (1 << index) != 0)
+                // Such a primary can reach the LSNs of its clone, and a forced promotion can keep them.
+                .filter(|&index| {
+                    !scenario.forces_beside_clone() || frames[index].term != self.copied_led_term
+                })
                 .map(|index| frames[index].lsn)
         };
-        if !scenario.forces_beside_clone()
-            && exposed_lsns()
-                .enumerate()
-                .any(|(index, lsn)| exposed_lsns().take(index).any(|other| other == lsn))
+        if exposed_lsns()
+            .enumerate()
+            .any(|(index, lsn)| exposed_lsns().take(index).any(|other| other == lsn))
         {
             return Err("UniqueLsn: clients have seen two frames with one LSN");
         }
@@ -64,16 +67,29 @@ impl State {
         candidate: usize,
         supporter: usize,
     ) -> Result<(), &'static str> {
-        let is_discarded = |index: usize| {
-            let is_commit = self.frames[index].kind == FrameKind::Data
-                || !self.displaces_log(candidate, supporter);
-            self.frames[index].promise == Promise::Durable
-                && is_commit
-                && !self.is_prefix(index as u8, self.directories[candidate].last_frame)
+        // This shares no predicate with the rule of the vote.
+        let [kept_frames, held_frames] = [candidate, supporter].map(|directory| {
+            let indexes = self.list_frames(self.directories[directory].last_frame);
+            indexes.map(|index| 1 << index).sum::<u16>()
+        });
+        let list_frames = |set: u16| {
+            let indexes =
+                (0..self.frame_count as usize).filter(move |index| set & (1 << index) != 0);
+            indexes.map(|index| self.frames[index])
         };
-        match (self.list_frames(self.directories[supporter].last_frame)).any(is_discarded)
-            || self.displaces_log(supporter, candidate)
-        {
+        let is_commit =
+            |frame: Frame| frame.kind == FrameKind::Data && frame.membership.is_asynchronous();
+        let keeps_commit = list_frames(kept_frames & !held_frames).any(is_commit);
+        let keeps_data_or_override = list_frames(kept_frames & !held_frames).any(|frame| {
+            let parent_term = self.frames[frame.parent as usize].term;
+            frame.kind == FrameKind::Data
+                || frame.term / TERMS_PER_GENERATION > parent_term / TERMS_PER_GENERATION
+        });
+        let is_needless_loss = |frame: Frame| {
+            (frame.promise == Promise::Durable && (frame.kind == FrameKind::Data || !keeps_commit))
+                || (is_commit(frame) && !keeps_data_or_override)
+        };
+        match list_frames(held_frames & !kept_frames).any(is_needless_loss) {
             true => {
                 Err("ForcedLoss: a forced promotion discards an acknowledged frame of a supporter")
             }

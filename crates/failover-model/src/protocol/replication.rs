@@ -74,7 +74,7 @@ impl State {
         };
         self.directories[directory].last_frame = self.frame_count;
         if kind == FrameKind::Data
-            && !scenario.forces_beside_clone()
+            && !(scenario.forces_beside_clone() && self.forced_count > 0)
             && membership.is_asynchronous()
             && term != self.copied_led_term
             && !self.is_copied_sole_voter(scenario, directory)

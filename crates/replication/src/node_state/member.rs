@@ -71,7 +71,7 @@ impl NodeState {
                 .is_some_and(|database| applied_lsn >= find_lsn_before_empty_epochs(database)),
             // The time in microseconds advances faster than any log.
             unreached_lsn: (record.extension.epoch_start)
-                .or(log.filter(|log| log.lsn > 0).map(get_default_epoch_start))
+                .or(log.map(get_default_epoch_start))
                 .map(|(lsn, time_us)| lsn + self.get_unix_time_us().saturating_sub(time_us)),
             is_copy: record.is_copy,
             is_trusted: self.options.trust_copied_directory,

@@ -132,11 +132,11 @@ fn original_with_further_commits_halts_together_with_its_clone() {
 /// Logs a commit on the asynchronous primary at `index`, which acknowledges it alone.
 fn commit_row(cluster: &Cluster, index: usize, key: &str) {
     let database = cluster.get_node(index).get_writable().unwrap();
-    let previous_lsn = database.load_view().get_lsn();
+    let previous_lsn = database.get_appended_position().lsn;
     let command = format!("COMMIT - {}", format_put(key, 10));
     drop(submit_command(&database, &command));
     run_stages(&database);
-    assert!(database.load_view().get_lsn() > previous_lsn);
+    assert_eq!(database.load_view().get_lsn(), previous_lsn + 1);
 }
 
 /// Waits until all nodes have the data of the primary, and returns the LSN of its last commit.

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use waybill_cluster_driver::{History, Invariant, Network, NodeDriver, VirtualTime};
+use waybill_cluster_driver::{
+    History, Invariant, Network, NodeDriver, START_UNIX_TIME_S, VirtualTime,
+};
 use waybill_engine::{Database, Membership, Outcome};
 use waybill_faultfs::FaultFileSystem;
 use waybill_replication::protocol::{Action, Channel, MemberState, Message};
@@ -63,7 +65,8 @@ pub fn create_primary_disk(database_id: u128) -> FaultFileSystem {
     let disk = FaultFileSystem::with_seed(database_id as u64);
     let directory = Path::new(DATA_DIRECTORY);
     let (database_id, node_id) = (DatabaseId(database_id), NodeId(database_id as u64));
-    initialize_node_with_ids(&disk.to_shared(), directory, database_id, node_id).unwrap();
+    let time_us = (START_UNIX_TIME_S - 1) * 1_000_000;
+    initialize_node_with_ids(&disk.to_shared(), directory, database_id, node_id, time_us).unwrap();
     disk
 }
 
@@ -86,7 +89,9 @@ impl Cluster {
         };
         cluster.add_machine(create_primary_disk(1), None);
         cluster.machines[PRIMARY].options.sync_follower_count = count;
+        cluster.machines[PRIMARY].options.is_first_start = true;
         cluster.start_node(PRIMARY).unwrap();
+        cluster.machines[PRIMARY].options.is_first_start = false;
         cluster.wait_for_state(PRIMARY, State::Serving);
         cluster.execute_command(CREATE_TABLE);
         cluster

@@ -219,12 +219,22 @@ fn primary_reuses_no_lsn_after_a_repair_that_may_have_lost_frames() {
 
 #[test]
 fn repair_that_returns_to_a_synchronous_log_reuses_no_lsn() {
+    [true, false]
+        .into_iter()
+        .for_each(check_repair_of_a_synchronous_log);
+}
+
+fn check_repair_of_a_synchronous_log(is_declaration_stored: bool) {
     let mut cluster = create_cluster(1, 0);
     let mut membership = cluster.get_status(PRIMARY).membership.unwrap();
     cluster.crash_node(1);
     cluster.declare_lost(PRIMARY, 1);
-    // The node forgets the declaration once it has taken effect.
-    cluster.run_for(Duration::from_secs(1));
+    if !is_declaration_stored {
+        // The node forgets the declaration once it has taken effect.
+        cluster.run_for(Duration::from_secs(1));
+    }
+    let lost_ids = cluster.get_node(PRIMARY).list_lost_ids();
+    assert_eq!(lost_ids.len(), usize::from(is_declaration_stored));
     // The repaired log ends before that removal, which the node file records.
     membership.current.sync_follower_count = 1;
     let last_lsn = cluster.get_database(PRIMARY).append_membership(&membership);
@@ -234,8 +244,10 @@ fn repair_that_returns_to_a_synchronous_log_reuses_no_lsn() {
     let node = waybill_replication::StoppedNode::open(&file_system, Path::new(DATA_DIRECTORY));
     node.unwrap().switch_to_replacements(true).unwrap();
     cluster.start_node(PRIMARY).unwrap();
-    cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1"]);
-    cluster.declare_lost(PRIMARY, 1);
+    if !is_declaration_stored {
+        cluster.assert_node_waits(PRIMARY, WaitReason::Voters, &["1"]);
+        cluster.declare_lost(PRIMARY, 1);
+    }
     cluster.add_follower(PRIMARY);
     (cluster
         .get_database(PRIMARY)

@@ -41,6 +41,28 @@ pub fn has_same_data(cluster: &Cluster, index: usize, other_index: usize) -> boo
             == get_digest(&cluster.get_database(other_index))
 }
 
+/// Readiness subtracts the primary's downtime from the lag.
+#[test]
+fn followers_confirm_the_outage_of_an_asynchronous_primary_within_a_second() {
+    for is_killed in [false, true] {
+        let mut cluster = create_cluster(2, 0);
+        match is_killed {
+            true => cluster.crash_node(PRIMARY),
+            false => cluster.machines[PRIMARY].is_frozen = true,
+        }
+        while cluster.get_status(1).lag < Duration::from_secs(10) {
+            cluster.run_tick();
+            for status in [1, 2].map(|index| cluster.get_status(index)) {
+                let (lag, downtime) = (status.lag, status.primary_downtime);
+                assert!(
+                    lag.saturating_sub(downtime) <= Duration::from_secs(1),
+                    "lag={lag:?}, primary_downtime={downtime:?}, is_killed={is_killed}"
+                );
+            }
+        }
+    }
+}
+
 #[test]
 fn followers_serve_reads_until_one_accepts_writes_within_a_second() {
     let mut cluster = create_cluster(4, 2);

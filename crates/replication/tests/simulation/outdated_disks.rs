@@ -647,16 +647,29 @@ fn rollback_of_disk_and_clock_reuses_lsns() {
     assert_eq!(lsns[0], lsns[1]);
 }
 
-/// A new database begins at LSN 1: see `docs/promises.md`.
 #[test]
-fn rollback_to_before_the_first_start_reuses_lsns() {
-    let mut cluster = Cluster::new();
-    cluster.permit_violations(&SINGLE_NODE_ROLLBACK_VIOLATIONS);
-    let lost_lsn = cluster.get_database(PRIMARY).get_applied_lsn();
-    cluster.restart_node(PRIMARY, Some(create_primary_disk(1)));
-    cluster.wait_for_state(PRIMARY, State::Serving);
-    cluster.execute_command(CREATE_TABLE);
-    assert_eq!(cluster.get_database(PRIMARY).get_applied_lsn(), lost_lsn);
+fn rollbacks_to_before_the_first_start_reuse_no_lsn() {
+    for step_s in [0, 13 * DAY_S, -3600] {
+        let mut cluster = Cluster::new();
+        cluster.machines[PRIMARY].clock.set_unix_time_step(step_s);
+        cluster.permit_violations(&SINGLE_NODE_ROLLBACK_VIOLATIONS);
+        let mut lost_lsns = vec![cluster.get_database(PRIMARY).get_applied_lsn()];
+        for _ in 0..3 {
+            cluster.restart_node(PRIMARY, Some(create_primary_disk(1)));
+            cluster.wait_for_state(PRIMARY, State::Serving);
+            cluster.execute_command(CREATE_TABLE);
+            let database = cluster.get_database(PRIMARY);
+            for &lsn in &lost_lsns {
+                let result = database.check_lsn_is_in_history(lsn);
+                assert!(
+                    result.is_err(),
+                    "LSN {lsn} is accepted with step_s={step_s}"
+                );
+            }
+            assert_eq!(list_jumps(&database.get_epochs()).next(), None);
+            lost_lsns.push(database.get_applied_lsn());
+        }
+    }
 }
 
 #[test]

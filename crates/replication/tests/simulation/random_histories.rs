@@ -286,7 +286,7 @@ impl Run {
         })
     }
 
-    /// Runs `command`, and follows the advice of a refusal: another node, or `--without-majority`.
+    /// Runs `command`, and follows the advice of a refusal or of a primary's wait: another node, or `--without-majority`.
     fn force_promotion(&mut self, index: usize, command: AdminCommand) {
         let result = self.cluster.run_admin_command(index, command.clone());
         let Err(AdminError::Refused(reason)) = result else {
@@ -295,8 +295,9 @@ impl Run {
         if let Some((address, _)) = reason.split_once(" has commits that this node lacks") {
             self.force_promotion(address.parse().unwrap(), command);
         } else if reason.ends_with("--without-majority once they are stopped permanently")
-            // Its declarations have not ended the wait, so most voters are lost.
-            || reason.ends_with("already the primary")
+            || (reason.ends_with("already the primary")
+                && (self.cluster.get_status(index).wait)
+                    .is_some_and(|wait| wait.message.contains("--without-majority")))
         {
             self.force_promotion(index, PROMOTE_WITHOUT_MAJORITY);
         }
@@ -363,6 +364,9 @@ fn check_seed(seed: u64, disk_faults: DiskFaults) {
         run.has_disk_fault && run.has_target_led && disk_faults != DiskFaults::Overrides;
     if run.was_asynchronous && has_old_primary_disk {
         run.cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
+        if disk_faults == DiskFaults::Clone {
+            (run.cluster).permit_violations(&[Invariant::UniqueUnshippedLsn]);
+        }
     }
 }
 

@@ -326,7 +326,7 @@ fn lag_bound_without_voting_followers_waits_only_until_the_others_return_or_are_
     }
 }
 
-/// A declaration takes effect with the last one that a quorum needs, and is not stored before.
+/// A declaration takes effect with the last one that a quorum needs. Until then the node file stores it.
 #[test]
 fn restarted_primary_remembers_a_loss_that_has_not_taken_effect() {
     let mut cluster = create_cluster(3, 0);
@@ -335,6 +335,7 @@ fn restarted_primary_remembers_a_loss_that_has_not_taken_effect() {
     cluster.declare_lost(PRIMARY, 1);
     cluster.restart_node(PRIMARY, None);
     let message = cluster.observe_wait(PRIMARY).message;
+    cluster.assert_wait(PRIMARY, WaitReason::Voters, &["1", "2"]);
     assert!(
         message.contains(" at 2)") && !message.contains(" at 1"),
         "{message}"

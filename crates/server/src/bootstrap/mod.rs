@@ -57,6 +57,7 @@ pub async fn choose_role(
             if is_new {
                 let file_system: SharedFileSystem = Arc::new(OsFileSystem);
                 let database_id = initialize_node(&file_system, &options.data_dir)?;
+                options.is_first_start = true;
                 tracing::info!(%database_id, "created the database, as no peer has one");
             }
             (upstream_address, is_new)

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use waybill_cluster_driver::Slowdown;
+use waybill_cluster_driver::{START_UNIX_TIME_S, Slowdown};
 use waybill_engine::Database;
 use waybill_faultfs::{Fault, FaultFileSystem, Operation};
 use waybill_replication::protocol::MemberState;
@@ -248,8 +248,12 @@ impl Machine {
         (self.exit_time, self.discarded_lsn) = (None, 0);
         let read_id = || read_database_id(&self.disk.to_shared(), Path::new(DATA_DIRECTORY));
         // A follower removes its database for a seed that does not fit beside it.
-        if self.has_seen_full_disk && matches!(read_id(), Err(NodeError::NotInitialized(_))) {
-            self.progress = self.progress.forget_disk();
+        if let Some((_, observer)) = &self.running
+            && self.has_seen_full_disk
+            && self.progress.durable_lsn > 0
+            && matches!(read_id(), Err(NodeError::NotInitialized(_)))
+        {
+            (self.progress).record_removal(world, index, observer.role_and_term.0)?;
         }
         (self.running, self.crash_point, self.has_seen_full_disk) = (None, None, false);
         if has_own_log
@@ -327,7 +331,8 @@ impl Machine {
         if self.needs_initialization {
             let (node_id, settings) = (NodeId(world.random.random()), &world.settings);
             let (directory, database_id) = (Path::new(DATA_DIRECTORY), settings.get_database_id());
-            match initialize_node_with_ids(&file_system, directory, database_id, node_id) {
+            let time_us = START_UNIX_TIME_S * 1_000_000;
+            match initialize_node_with_ids(&file_system, directory, database_id, node_id, time_us) {
                 // An earlier attempt completed the directory before it crashed.
                 Ok(()) | Err(NodeError::AlreadyInitialized(_)) => {}
                 Err(error) => return Err(error),
@@ -350,11 +355,20 @@ impl Machine {
                 && node.describe_member(process.driver.get_time()).is_empty
             {
                 self.discarded_lsn = self.progress.durable_lsn;
-                self.progress = self.progress.forget_disk();
+                (self.progress).record_removal(world, self.index, observer.role_and_term.0)?;
             }
+            let is_serving = node.get_readable().is_ok() && !world.settings.allows_stale_reads;
+            // This bound also holds after a restart. The vote of a new process counts as an old disk's.
+            ensure!(
+                !is_serving || process.driver.get_read_lsn() >= self.progress.removed_lsn,
+                Freshness,
+                "node {} serves at LSN {} with {:?}",
+                self.index,
+                process.driver.get_read_lsn(),
+                self.progress
+            );
             if self.discarded_lsn > 0 {
                 let log = node.describe_member(process.driver.get_time()).log;
-                let is_serving = node.get_readable().is_ok() && !world.settings.allows_stale_reads;
                 ensure!(
                     log.map_or(!is_serving, |log| log.lsn >= self.discarded_lsn),
                     Durability,
@@ -412,7 +426,8 @@ impl Machine {
                     if let Some(violation) = world.history.list_violations().next() {
                         return Err(violation.into());
                     }
-                    return observer.check_status(world, &status, &mut self.progress);
+                    let read_lsn = process.driver.get_read_lsn();
+                    return observer.check_status(world, &status, read_lsn, &mut self.progress);
                 }
                 Err(ReadFailure::Violation(violation)) => return Err(violation),
                 // The model cannot follow a primary whose log is unreadable, so that node ends here.

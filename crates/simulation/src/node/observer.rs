@@ -29,11 +29,11 @@ pub struct Progress {
     /// The epoch id and the LSN of the last durable frame.
     log_end: Option<(u64, Lsn)>,
     applied_lsn: Lsn,
-    /// A read waits until this LSN is applied.
-    acknowledged_lsn: Lsn,
     term: u64,
     /// The highest LSN that a read at this node's address could have reported, on any disk.
     pub served_lsn: Lsn,
+    /// The LSN that the node had applied when it removed its database for a seed.
+    pub removed_lsn: Lsn,
 }
 
 impl Progress {
@@ -43,6 +43,26 @@ impl Progress {
             served_lsn: self.served_lsn,
             ..Self::default()
         }
+    }
+
+    /// Checks that the node at `index` was allowed to remove its database for a seed, and forgets that.
+    pub fn record_removal(&mut self, world: &World, index: NodeIndex, role: Role) -> Result {
+        let (last_lsn, was_synchronous) = (
+            world.model.get_last_entry().position.lsn,
+            world.named_ids.is_none(),
+        );
+        ensure!(
+            role == Role::Follower && was_synchronous && last_lsn > self.durable_lsn,
+            Durability,
+            "node {index} has removed its database with {self:?}, role={role:?}, \
+             was_synchronous={was_synchronous} and last_lsn={last_lsn}"
+        );
+        *self = Self {
+            term: self.term,
+            removed_lsn: self.applied_lsn.max(self.removed_lsn),
+            ..self.forget_disk()
+        };
+        Ok(())
     }
 
     /// Requires the node to keep those of its frames that have committed by now. A later primary
@@ -64,7 +84,7 @@ pub struct Observer {
     /// A snapshot that a client keeps open across checkpoints and compactions.
     snapshot: Option<Arc<View>>,
     start_time: Duration,
-    role_and_term: (Role, u64),
+    pub role_and_term: (Role, u64),
     diverged_directory: Option<PathBuf>,
     /// The result of the last call of [`Self::check_status`].
     pub state: State,
@@ -284,7 +304,6 @@ impl Observer {
         let epoch = epochs.iter().rfind(|epoch| epoch.first_lsn <= durable.lsn);
         *progress = Progress {
             durable_lsn: progress.durable_lsn.max(applied_lsn).max(acknowledged_lsn),
-            acknowledged_lsn,
             log_end: epoch.map(|epoch| (epoch.id, durable.lsn)),
             applied_lsn,
             ..*progress
@@ -304,6 +323,7 @@ impl Observer {
         &mut self,
         world: &mut World,
         status: &NodeStatus,
+        read_lsn: Lsn,
         progress: &mut Progress,
     ) -> Result {
         let (index, applied_lsn) = (self.index, progress.applied_lsn);
@@ -377,9 +397,9 @@ impl Observer {
             .model
             .get_acknowledged_lsn(world.get_time().saturating_sub(status.lag));
         ensure!(
-            applied_lsn.max(progress.acknowledged_lsn) >= required_lsn,
+            read_lsn >= required_lsn,
             Freshness,
-            "node {index} reports a lag of {:?} at LSN {applied_lsn}, but LSN {required_lsn} was acknowledged earlier",
+            "node {index} reports a lag of {:?} at LSN {read_lsn}, but LSN {required_lsn} was acknowledged earlier",
             status.lag
         );
         // A node has caught up when it has reached its upstream, which may be a follower or deposed.

@@ -29,7 +29,7 @@ pub enum WaitKind {
     /// The other voters form no quorum, and the lost ones may have elected a primary.
     Voters,
     /// A primary acknowledges alone. After its restart, a lost follower may hold commits that it
-    /// lacks. After the loss of its quorum, that follower may have been promoted.
+    /// lacks. After the loss of its quorum, also while k rises, that follower may have been promoted.
     Followers,
     /// No earlier follower is left that could tell an old disk of the primary about a new one.
     NewFollower,
@@ -175,6 +175,8 @@ impl Cluster {
         let index = index.expect("a node exists");
         // A primary is a voter, so its later starts have no `--no-vote`.
         (self.world.settings.declining_index).take_if(|declining_index| *declining_index == index);
+        let start_time = self.machines[index].get_process_start_time();
+        self.world.forcing_processes.insert(index, start_time);
         self.submit_command(index, AdminCommand::Promote(options));
     }
 }
@@ -185,14 +187,19 @@ impl Wait {
             (machine.get_node().and_then(|node| node.get_writable().ok()))
                 .is_some_and(|database| !database.is_synchronous())
         };
-        // The process that has got the operator's command makes further attempts by itself.
-        let is_forced_candidate = |machine: &Machine| {
-            machine.describe_member().is_some_and(|state| {
-                state.vote == Some((state.term, state.process_id))
-                    && (state.log).is_some_and(|log| !is_same_generation(log.term, state.term))
-            })
-        };
         let (declarations, machines) = (&mut cluster.declarations, &cluster.machines);
+        // Only the process that has got the operator's command, or a node that stores a declaration,
+        // makes further attempts by itself.
+        let is_forced_candidate = |machine: &Machine| {
+            let start_time = cluster.world.forcing_processes.get(&machine.index);
+            let has_override = start_time == Some(&machine.get_process_start_time())
+                || (machine.get_node()).is_some_and(|node| !node.list_lost_ids().is_empty());
+            has_override
+                && machine.describe_member().is_some_and(|state| {
+                    state.vote == Some((state.term, state.process_id))
+                        && (state.log).is_some_and(|log| !is_same_generation(log.term, state.term))
+                })
+        };
         Self {
             has_active_step: match kind {
                 WaitKind::RepeatedOverride => machines.iter().any(is_forced_candidate),

@@ -123,6 +123,38 @@ fn committed_declaration_is_repeated_only_after_a_restart_of_its_recipient() -> 
     Ok(())
 }
 
+#[test]
+fn named_follower_is_declared_lost_with_a_voter_that_is_lost_while_k_rises() -> Result {
+    const NON_VOTER: NodeIndex = 3;
+    let mut cluster = Cluster::new(Settings {
+        sync_follower_count: None,
+        declining_index: Some(NON_VOTER),
+        ..create_settings(3)
+    });
+    cluster.machines[LOST].suspended_until = Duration::MAX;
+    cluster.run_for(Duration::from_secs(2))?;
+    cluster.machines[LOST].suspended_until = Duration::ZERO;
+    let is_rising = |cluster: &Cluster| {
+        let database = cluster.get_database(PRIMARY).unwrap();
+        let logged = database.get_membership().unwrap();
+        logged.membership.current.is_synchronous()
+            && logged.lsn <= database.get_log().get_durable_position().lsn
+    };
+    while !is_rising(&cluster) {
+        assert!(cluster.world.get_time() < Duration::from_secs(60));
+        cluster.run_steps(1)?;
+    }
+    for index in [LOST, NON_VOTER] {
+        let disk = create_disk(&mut cluster.world);
+        cluster.replace_disk(index, disk, "empty disks")?;
+    }
+    cluster.crash_node(PRIMARY, CrashKind::PowerLoss)?;
+    cluster.check_liveness()?;
+    let step_counts = [WaitKind::Voters, WaitKind::Followers].map(|it| count_steps(&cluster, it));
+    assert_eq!(step_counts, [1, 1]);
+    Ok(())
+}
+
 fn poll_waits_for(waits: &mut Waits, cluster: &mut Cluster, duration: Duration) -> Result {
     let deadline = cluster.world.get_time() + duration;
     while cluster.world.get_time() < deadline {

@@ -12,10 +12,14 @@ use crate::fixture::{
 
 const KEY_COUNT: u64 = 5000;
 
-/// One table gets from all to a third of the rows, so that it has from four partitions to one.
-/// The inserts of up to three steps are queued at once.
 #[test]
 fn views_and_cached_rows_match_the_model() {
+    [1, 4].into_iter().for_each(check_views_and_cached_rows);
+}
+
+/// One table gets from all to a third of the rows, so that it has from four partitions to one.
+/// The inserts of up to three steps are queued at once.
+fn check_views_and_cached_rows(steps_per_range_delete: u32) {
     let options = StoreOptions {
         insert_thread_count: 4,
         min_queued_row_count: 512,
@@ -26,7 +30,7 @@ fn views_and_cached_rows_match_the_model() {
     let keys = Vec::from_iter((0..KEY_COUNT).map(format_key));
     let mut random = SmallRng::seed_from_u64(1);
     for step in 0..60 {
-        if step % 4 == 0 {
+        if step % steps_per_range_delete == 0 {
             let start = random.random_range(0..KEY_COUNT);
             fixture.delete_index_range(start..start + 100);
         }

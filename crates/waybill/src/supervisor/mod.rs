@@ -31,6 +31,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// From this number of nodes on, commits wait for a follower by default.
 const MIN_SYNCHRONOUS_NODE_COUNT: usize = 3;
+/// Lets the log of a new database begin at LSN 1. No restart gets it.
+const FIRST_START_FLAG: &str = "--first-start";
 const PRIMARY_NAME: &str = "primary";
 const FOLLOWER_NAME_PREFIX: &str = "follower-";
 
@@ -105,6 +107,7 @@ impl Cluster {
             !primary_command.data_directory.exists() && !has_followers(&settings.directory)?;
         if is_new {
             create_database(&primary_command.data_directory)?;
+            primary_command.arguments.push(FIRST_START_FLAG.into());
         }
         let is_promoted = |&index: &u16| {
             StoppedNode::open(&file_system, &get_follower_directory(index))

@@ -33,6 +33,7 @@ impl SupervisedNode {
     /// Returns once the node listens. A node that exits before then is not restarted.
     pub async fn start(mut command: NodeCommand) -> Result<Self> {
         let mut child = command.spawn_process()?;
+        (command.arguments).retain(|argument| argument != super::FIRST_START_FLAG);
         // A restart must use the same port, also if the first process chose a free one.
         command.listen_address = command.wait_until_listening(&mut child).await?;
         let (kill_requests, request_receiver) = mpsc::channel(1);

@@ -41,9 +41,12 @@ fn bench_gets_right_answers_while_verify_compares_the_nodes() {
 fn bench_gets_right_answers_for_every_shape_with_varied_rows_and_histories() {
     let directory = tempdir().unwrap();
     let cluster = TestCluster::start(directory.path(), 1);
-    let options = "--duration 1 --rows varied --history-events 6 --drift 20 --burst-factor 4 \
-                   --connection-skew 1";
-    for shape in ["scan", "hot-column", "any-column", "replace", "transfer"] {
+    let shapes = ["scan", "hot-column", "any-column", "replace", "transfer"];
+    let cases = ["", "--burst-factor 4 --connection-skew 1"]
+        .map(|arrival_options| shapes.map(|shape| (shape, arrival_options)));
+    for (shape, arrival_options) in cases.into_iter().flatten() {
+        let options =
+            format!("--duration 1 --rows varied --history-events 6 --drift 20 {arrival_options}");
         let output = cluster.run_client_command(&format!("{SMALL_LOAD} {options} --shape {shape}"));
         assert!(
             matches!(output.status, Some(0 | 4)),

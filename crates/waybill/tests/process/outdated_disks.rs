@@ -186,6 +186,29 @@ fn assert_halts_and_keeps_data(follower: &mut Node, reason: &str, digest: &str) 
 }
 
 #[test]
+fn starts_from_an_image_of_a_new_database_reuse_no_lsn() {
+    let mut primary = Node::new(Disk::create_plain(), "");
+    run_in_directory("init", &primary.disk.get_data_directory()).expect_status(0);
+    let mut image = Node::new(primary.disk.take_snapshot(), "");
+    let commit_row = |node: &mut Node| {
+        node.start();
+        node.connect().execute_for_number("TABLE.CREATE t n INT");
+        node.connect().execute_for_number("COMMIT - PUT t a 1 n 1")
+    };
+    let lost_lsn = commit_row(&mut primary);
+    primary.kill();
+
+    let lsn = commit_row(&mut image);
+
+    let follower = Node::create_follower(&image.address);
+    for mut connection in [image.connect(), follower.connect()] {
+        let reply = connection.execute(&format!("READ MINLSN {lost_lsn} GET t a"));
+        assert_contains(&reply, "DIVERGED");
+        assert_contains(&connection.execute("FEED.READ 0"), &format!("[{lsn} "));
+    }
+}
+
+#[test]
 fn reinitialized_primary_does_not_wipe_follower() {
     let mut primary = Node::create_primary("");
     let mut follower = Node::create_follower(&primary.address);

@@ -51,7 +51,9 @@ pub(in crate::failover) fn choose_epoch_lsn(
         .max();
     if !needs_jump(support, mandate) {
         let election_lsn = get_election_lsn(last.lsn, last.term, term);
-        let has_restarted = last.lsn > 0 && support.list_restarted_primaries().next().is_some();
+        // Any other start from an empty log may be the second one from an image of that disk.
+        let is_first_start = last.lsn == 0 && context.node.options.is_first_start;
+        let has_restarted = !is_first_start && support.list_restarted_primaries().next().is_some();
         let is_synchronous = support.get_membership().is_synchronous() && !support.is_first_epoch();
         return Ok(match is_synchronous {
             true => election_lsn,

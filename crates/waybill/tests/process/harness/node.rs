@@ -28,6 +28,7 @@ pub struct Node {
     /// Further environment variables of the next start.
     pub environment: Vec<(&'static str, std::path::PathBuf)>,
     pub disk: Disk,
+    is_first_start: bool,
 }
 
 impl Node {
@@ -42,12 +43,18 @@ impl Node {
     }
 
     fn create_primary_on(disk: Disk, arguments: &str) -> Self {
-        run_in_directory("init", &disk.get_data_directory()).expect_status(0);
         let mut node = Self::new(disk, arguments);
+        node.create_database();
         node.start();
         node.connect()
             .execute_for_number("TABLE.CREATE t n INT s TEXT");
         node
+    }
+
+    /// Creates a database as `waybill cluster` does, so that the next start begins at LSN 1.
+    pub fn create_database(&mut self) {
+        run_in_directory("init", &self.disk.get_data_directory()).expect_status(0);
+        self.is_first_start = true;
     }
 
     /// Starts an empty follower, and waits until it serves and, if it can, votes.
@@ -98,6 +105,7 @@ impl Node {
             arguments: arguments.to_owned(),
             environment: Vec::new(),
             descriptor_limit: None,
+            is_first_start: false,
             disk,
         }
     }
@@ -132,6 +140,7 @@ impl Node {
         }
         command
             .envs(self.environment.clone())
+            .args(std::mem::take(&mut self.is_first_start).then_some("--first-start"))
             .arg("--data-dir")
             .arg(self.disk.get_data_directory())
             .stdout(Stdio::piped())

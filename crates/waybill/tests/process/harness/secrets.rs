@@ -7,7 +7,7 @@ use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, 
 use tempfile::TempDir;
 use waybill_client::{Connector, Password};
 
-use super::{Disk, Node, build_command, run_command, run_in_directory, wait_until};
+use super::{Disk, Node, build_command, run_command, wait_until};
 
 /// The password of each role is its name followed by this.
 pub const PASSWORD_SUFFIX: &str = "-s3cret";
@@ -107,7 +107,7 @@ impl Secrets {
     pub fn start_node(&self, arguments: &str) -> Node {
         let mut node = self.prepare_node(arguments);
         if !arguments.contains("--follow") {
-            run_in_directory("init", &node.disk.get_data_directory()).expect_status(0);
+            node.create_database();
         }
         node.spawn();
         self.wait_until_serving(&node);
