@@ -6,3 +6,11 @@
 - **Fix:** it stores a set that names it. It already reports that set to a starting primary, so an old disk still learns of the new member.
 - **Test:** `member_without_a_database_records_its_emptied_relay`.
 - **Cost:** none.
+
+## The same follower blocked a declared loss
+
+`columns` seed 31000051000 lost both other voters of an asynchronous primary, one of them the relay of a follower that had not received a byte yet. After `member remove --lost`, the primary waited for that
+follower, which the lost voters might have promoted. It counted only a stream as an answer, but the follower knew no address besides its relay's. So the primary again advised `--lost` for a running node.
+
+The primary calls its absent members anyway. An answer without a database now lets the forced promotion start, which asks for that node's vote as before.
+The test is `member_without_a_database_supports_the_promotion_after_the_loss_of_its_relay`.

@@ -192,9 +192,10 @@ These seeds failed later. Their numbers are historical.
 | `old-disks` 8500100317: with k = 0, a primary waited for a destroyed clone | The clone's snapshot held a frame that a power loss had removed since. To the primary that looks like a commit which it has lost, so it halted. The operator lacked the documented steps | It restarts the primary, and declares that clone lost, only with k = 0 and if the clone's log has disagreed with the model |
 | Random history `Overrides` 20867: a restarted primary reported `election` for ever | The product. It took the primary of an earlier, forked term for one that it could fetch from | It reports `forked_history` |
 | Random history `Clone` 10306 | [The product](bug-forced-promotion-prefers-empty-term.md) | |
-
-**Open.** `small-disks` 9401532 ends with `Progress`: a follower gets a copied disk while k rises, and the primary restarts. By its trace, the declared loss of the new voter then also needs that of the follower's earlier id, which the nodes advise.
-`lost_nodes.rs` expects that wait only if the current voters are asynchronous, so the operator never takes the step.
+| `small-disks` 9401532: a voter and a named follower were lost while k rose, and the primary restarted | The operator declared only the voter, because the oracle expected a wait for followers only with k = 0. The wait is needed: that follower may lack the rise, and have an older membership in which the lost voter could promote it | The oracle requires it whenever the membership names followers (`named_follower_is_declared_lost_with_a_voter_that_is_lost_while_k_rises`) |
+| `old-disks` 31700018022: the only possible candidate stayed in `reseeding` | [The product](bug-seed-keeps-lost-source.md#the-last-voter) | |
+| `columns` 31000051000: a primary waited for a running follower without a database | [The product](bug-empty-member-blocks-its-relay.md#the-same-follower-blocked-a-declared-loss) | |
+| `indexes` 31400057003: an index was still unswept 120 s after the last commit | The product. A sweep of 38 s was followed by a pause of three times that, on an idle primary | The pause ends 2 s after the last commit |
 
 **Why k = 0 needs a forced promotion after 19 of 100 runs with old disks.** Each is a primary that is rolled back to before its last election. In one history its disk was rolled back in place. In the other, the current disk exists and
 holds commits that no follower has, and an old image was started at the same address by mistake. The running nodes have the same disks and answers in both, and to go on loses acknowledged commits in the second, which 0.2.0 did.

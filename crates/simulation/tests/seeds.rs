@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use parking_lot::Mutex;
 use waybill_simulation::{
-    Settings, WaitKind, run_cases, run_seed, run_seed_twice, sweep_bit_flips, sweep_disk_faults,
+    Counters, Settings, WaitKind, run_cases, run_seed, run_seed_twice, sweep_bit_flips,
+    sweep_disk_faults,
 };
 
 const THREAD_COUNT: usize = 2;
@@ -21,9 +22,40 @@ const STEP_LIMITS: [(WaitKind, u64); 6] = [
     (WaitKind::RepeatedOverride, 3),
 ];
 
+const FORCED_KINDS: [WaitKind; 3] = [
+    WaitKind::Majority,
+    WaitKind::LastPrimary,
+    WaitKind::RepeatedOverride,
+];
+
+fn count_steps(counters: &Counters, kinds: &[WaitKind]) -> u64 {
+    (kinds
+        .iter()
+        .map(|kind| counters.get_count(kind.get_event_name())))
+    .sum()
+}
+
+/// Asserts lower limits for 100 seeds of which only half have failover.
+fn assert_steps_are_rare(counters: &Counters) {
+    for (kinds, limit) in [
+        (&[WaitKind::NewFollower][..], 4),
+        (&FORCED_KINDS, 4),
+        (&[WaitKind::RepeatedOverride], 1),
+    ] {
+        assert!(
+            count_steps(counters, kinds) <= limit,
+            "{kinds:?}: {counters}"
+        );
+    }
+}
+
 /// Asserts that `seeds` violate no check, and that each of `expected_events` occurs in them. A change
 /// that makes the runs miss one of those paths would leave it unchecked.
-fn check_seeds(seeds: Range<u64>, create_settings: fn(u64) -> Settings, expected_events: &[&str]) {
+fn check_seeds(
+    seeds: Range<u64>,
+    create_settings: fn(u64) -> Settings,
+    expected_events: &[&str],
+) -> Counters {
     let seed_count = seeds.end - seeds.start;
     let run_case = |seed| run_seed(create_settings(seed)).map(|report| report.counters);
     let counters =
@@ -36,15 +68,7 @@ fn check_seeds(seeds: Range<u64>, create_settings: fn(u64) -> Settings, expected
         );
     }
     // Only a rollback to before the last term of an asynchronous primary makes these common.
-    let forced_kinds = [
-        WaitKind::Majority,
-        WaitKind::LastPrimary,
-        WaitKind::RepeatedOverride,
-    ];
-    let forced_count: u64 = (forced_kinds
-        .iter()
-        .map(|kind| counters.get_count(kind.get_event_name())))
-    .sum();
+    let forced_count = count_steps(&counters, &FORCED_KINDS);
     let max_forced_rate = if create_settings(0).has_old_disks {
         20
     } else {
@@ -66,6 +90,7 @@ fn check_seeds(seeds: Range<u64>, create_settings: fn(u64) -> Settings, expected
     for name in expected_events {
         assert!(counters.get_count(name) > 0, "no {name:?} in\n{counters}");
     }
+    counters
 }
 
 #[test]
@@ -118,13 +143,11 @@ fn column_changes_violate_no_check() {
         "replies: deduplicated with values",
         "replies: invalid",
     ];
-    for seeds in [0..30, 30..100] {
-        check_seeds(
-            seeds,
-            Settings::from_seed_with_column_changes,
-            &expected_events,
-        );
-    }
+    assert_steps_are_rare(&check_seeds(
+        0..100,
+        Settings::from_seed_with_column_changes,
+        &expected_events,
+    ));
 }
 
 #[test]
@@ -142,9 +165,11 @@ fn indexes_violate_no_check() {
         "re-seeds completed before a crash",
         "terms with a primary",
     ];
-    for seeds in [0..30, 30..100] {
-        check_seeds(seeds, Settings::from_seed_with_indexes, &expected_events);
-    }
+    assert_steps_are_rare(&check_seeds(
+        0..100,
+        Settings::from_seed_with_indexes,
+        &expected_events,
+    ));
 }
 
 #[test]

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use waybill_store::{IoMode, LOOKUP_BATCH_LENGTH, ReadError, Row, ScanOptions, TableId};
 use waybill_vfs::StorageError;
+use waybill_wal::Lsn;
 
 use super::{Accuracy, EntryBatch, Index, IndexState};
 use crate::commit::{IndexTask, IndexWork};
@@ -54,9 +55,22 @@ pub(crate) struct IndexMaintenance {
     /// The indexes take turns.
     last_index_id: TableId,
     was_last_step_sweep: bool,
+    /// The LSN of the last commit, and when this stage first saw it.
+    last_commit: (Lsn, Duration),
 }
 
 impl IndexMaintenance {
+    /// A pause spares the commits, so it ends once the last one, at `lsn`, is [`MIN_PAUSE`] old.
+    fn shorten_pauses_if_idle(&mut self, lsn: Lsn, now: Duration) {
+        if self.last_commit.0 != lsn {
+            self.last_commit = (lsn, now);
+        } else if now >= self.last_commit.1 + MIN_PAUSE {
+            for pacing in self.pacings.values_mut() {
+                pacing.resume_time = pacing.resume_time.min(now + MIN_PAUSE);
+            }
+        }
+    }
+
     fn count_pending_steps(&self) -> usize {
         (self.pacings.values().map(|pacing| pacing.pending.len())).sum()
     }
@@ -122,6 +136,7 @@ impl Database {
         }
         let pin = self.pipeline.prefetch_pins.load_full();
         let view = self.get_view();
+        maintenance.shorten_pauses_if_idle(view.get_lsn(), now);
         let Some((table, index, start_key)) = maintenance.choose_index(&view, now) else {
             return Ok(false);
         };
@@ -279,5 +294,21 @@ impl Step<'_> {
             (self.work).add_row((self.table, self.index), row_key, image, entry_key);
         }
         is_stale
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pause_after_a_sweep_lasts_only_while_commits_arrive() {
+        let mut maintenance = IndexMaintenance::default();
+        maintenance.pacings.entry(1).or_default().resume_time = Duration::from_secs(100);
+        let resume_times_s = [(1, 0), (2, 5), (3, 10), (3, 11), (3, 12)].map(|(lsn, time_s)| {
+            maintenance.shorten_pauses_if_idle(lsn, Duration::from_secs(time_s));
+            maintenance.pacings[&1].resume_time.as_secs()
+        });
+        assert_eq!(resume_times_s, [100, 100, 100, 12, 12]);
     }
 }

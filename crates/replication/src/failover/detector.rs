@@ -296,11 +296,12 @@ impl FailureDetector {
                 None => drop(follower.abandon_stalled_seed(now)),
             }
         }
-        if let Some(address) = follower.get_temporary_seed_source()
-            && (!outage.lost_ids.is_empty()
-                || (answers.iter())
-                    .any(|state| state.log > own.log && state.peer.address != address))
-        {
+        let has_other_source = follower.get_temporary_seed_source().is_some_and(|address| {
+            (answers.iter()).any(|state| state.log > own.log && state.peer.address != address)
+        });
+        // A seeding node neither stands for election nor reports for whom that waits.
+        let has_vote = node.get_voting_membership().is_some();
+        if has_other_source || has_vote || !outage.lost_ids.is_empty() {
             follower.abandon_stalled_seed(now);
         }
         // One unanswered survey does not show that the primary is down.
@@ -322,7 +323,6 @@ impl FailureDetector {
         };
         let is_catching_up = matches!(phase, Phase::CatchingUp { .. }) && !is_halted;
         let may_stand = is_only_candidate || own.is_resuming || !outage.lost_ids.is_empty();
-        let has_vote = node.get_voting_membership().is_some();
         let is_needed = |state: &&MemberState| {
             let names_other_members = has_vote && Some(state.members.rank) > own.log;
             state.log > own.log

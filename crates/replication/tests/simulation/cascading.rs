@@ -180,6 +180,23 @@ fn member_without_a_database_records_its_emptied_relay() {
 }
 
 #[test]
+fn member_without_a_database_supports_the_promotion_after_the_loss_of_its_relay() {
+    let mut cluster = Cluster::new();
+    let relay = cluster.add_follower(PRIMARY);
+    let leaf = cluster.start_follower(relay);
+    cluster.machines[leaf].link.bytes_per_tick = Some(0);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.crash_node(relay);
+    cluster.machines[leaf].link.bytes_per_tick = None;
+    cluster.run_for(Duration::from_secs(3));
+    assert!(cluster.describe_member(leaf).is_empty);
+
+    cluster.declare_lost(PRIMARY, relay);
+
+    cluster.wait_until(|cluster| cluster.is_fresh(PRIMARY));
+}
+
+#[test]
 fn leaf_becomes_a_voter_if_commits_wait_for_one() {
     let mut cluster = Cluster::new();
     let relay = cluster.add_follower(PRIMARY);

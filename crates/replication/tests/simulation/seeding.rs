@@ -5,7 +5,7 @@ use std::time::Duration;
 use waybill_engine::Outcome;
 use waybill_replication::protocol::{Channel, CloseReason, Hello, Message, Purpose};
 use waybill_replication::{
-    AdminCommand, NodeId, Peer, ProcessId, PromoteOptions, Sender, State, Unavailable,
+    AdminCommand, NodeId, Peer, ProcessId, PromoteOptions, Sender, State, Unavailable, WaitReason,
 };
 use waybill_store::{Checkpoint, IoMode};
 
@@ -545,6 +545,39 @@ fn promotion_abandons_a_seed_whose_source_is_lost() {
     assert_eq!(cluster.get_status(follower).state, State::Reseeding);
     cluster.run_admin_command(follower, FORCE_PROMOTE).unwrap();
     assert_eq!(cluster.wait_for_primary(), follower);
+}
+
+#[test]
+fn last_voter_abandons_a_seed_from_its_lost_primary_and_is_elected() {
+    let (voter, spare) = (1, 2);
+    let mut cluster = create_cluster(2, 1);
+    cluster.crash_node(voter);
+    for index in 0..200 {
+        cluster.log_command(&format!(
+            "COMMIT - {}",
+            format_put(&index.to_string(), 1000)
+        ));
+    }
+    cluster.run_for(Duration::from_secs(1));
+    cluster.take_checkpoint(PRIMARY);
+    cluster.start_node(voter).unwrap();
+    cluster.machines[voter].link.bytes_per_tick = Some(500);
+    cluster.wait_for_state(voter, State::Reseeding);
+    // The change removes the only other node that could stand for election.
+    let command = AdminCommand::RemoveVoter(spare.to_string());
+    let _reply = cluster.get_node(PRIMARY).submit_command(command);
+    cluster.wait_until(|cluster| cluster.get_membership(spare).current.voters.len() == 2);
+    let expected_digest = get_digest(&cluster.get_database(PRIMARY));
+    assert_eq!(crash_seed_source(&mut cluster, voter), PRIMARY);
+
+    cluster.run_for(Duration::from_secs(15));
+    cluster.assert_wait(voter, WaitReason::Voters, &["0"]);
+    cluster.declare_lost(voter, PRIMARY);
+
+    cluster.wait_until(|cluster| cluster.describe_member(voter).led_term > 0);
+    cluster.start_follower(voter);
+    assert_eq!(cluster.wait_for_primary(), voter);
+    assert_eq!(get_digest(&cluster.get_database(voter)), expected_digest);
 }
 
 #[test]

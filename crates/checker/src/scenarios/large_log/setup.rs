@@ -106,7 +106,8 @@ pub fn write_log(
         if frame.lsn == frame.first_stored_lsn {
             frame_bytes += frame.length;
         }
-        if [1, follower_lsn + 1, middle_lsn, state_lsn, state_lsn + 1].contains(&frame.lsn) {
+        let lsns = [follower_lsn + 1, middle_lsn, state_lsn, state_lsn + 1];
+        if frames.is_empty() || lsns.contains(&frame.lsn) {
             frames.insert(frame.lsn, frame.clone());
         }
         last_frame = Some(frame);
@@ -124,7 +125,7 @@ pub fn write_log(
     };
     Ok(Log {
         synced_frames: [
-            get_frame(1)?,
+            (frames.values().next().cloned()).context("the log is empty")?,
             get_frame(middle_lsn)?,
             last_frame.context("the log is empty")?,
         ],

@@ -203,11 +203,16 @@ impl Leader {
     pub(super) fn list_missing_members(&self, now: Duration, lost_ids: &[NodeId]) -> Vec<Peer> {
         let (logged, excused_ids) = (self.get_membership(), self.list_excused_ids(now));
         let membership = &logged.membership;
+        let timeout = self.node.options.timings.election_timeout;
+        // A node without a database may know only its lost relay. It answers a ballot all the same.
+        let has_answered =
+            |node_id| (self.empty_members.get(&node_id)).is_some_and(|&time| now < time + timeout);
         let is_missing = |&&Peer { node_id, .. }: &&Peer| {
+            let is_excused = excused_ids.contains(&node_id) || has_answered(node_id);
             !(node_id == membership.primary_id
                 || self.is_live(node_id)
                 || lost_ids.contains(&node_id)
-                || (excused_ids.contains(&node_id) && !membership.has_vote(node_id)))
+                || (is_excused && !membership.has_vote(node_id)))
         };
         membership
             .list_members()

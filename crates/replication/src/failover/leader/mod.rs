@@ -43,6 +43,8 @@ pub(crate) struct Leader {
     absent_voters: BTreeMap<NodeId, Duration>,
     /// Since when each member has had no direct or cascaded connection.
     absent_members: BTreeMap<NodeId, Duration>,
+    /// When each member last answered a call, if it had no database then.
+    empty_members: BTreeMap<NodeId, Duration>,
     /// The durable LSN of each follower, and when it last advanced or held the whole log.
     follower_progress: BTreeMap<NodeId, (Lsn, Duration)>,
     /// The follower that an operator is promoting, and until when it keeps its vote for that.
@@ -101,6 +103,7 @@ impl Leader {
             live: Vec::new(),
             absent_voters: BTreeMap::new(),
             absent_members: BTreeMap::new(),
+            empty_members: BTreeMap::new(),
             follower_progress: BTreeMap::new(),
             candidate: None,
             queued_command: None,
@@ -154,6 +157,10 @@ impl Leader {
     /// Takes the answer to `call`.
     pub fn handle_answer(&mut self, now: Duration, call: &StartedCall, state: &MemberState) {
         (self.handover.disk_probe).record_answer(now, call.started_at, state.peer.node_id);
+        match state.is_empty && self.absent_members.contains_key(&state.peer.node_id) {
+            true => self.empty_members.insert(state.peer.node_id, now),
+            false => self.empty_members.remove(&state.peer.node_id),
+        };
         let (term, rank) = (self.tracker.term, state.members.rank);
         if rank.term == term && state.term <= term && !state.is_copy {
             (self.tracker).record_stored_members(state.peer.node_id, rank.lsn);
