@@ -195,6 +195,7 @@ These seeds failed later. Their numbers are historical.
 | `small-disks` 9401532: a voter and a named follower were lost while k rose, and the primary restarted | The operator declared only the voter, because the oracle expected a wait for followers only with k = 0. The wait is needed: that follower may lack the rise, and have an older membership in which the lost voter could promote it | The oracle requires it whenever the membership names followers (`named_follower_is_declared_lost_with_a_voter_that_is_lost_while_k_rises`) |
 | `old-disks` 31700018022: the only possible candidate stayed in `reseeding` | [The product](bug-seed-keeps-lost-source.md#the-last-voter) | |
 | `columns` 31000051000: a primary waited for a running follower without a database | [The product](bug-empty-member-blocks-its-relay.md#the-same-follower-blocked-a-declared-loss) | |
+| `transitions` 31100077005: a copy of the first primary, which knows no other node, was never called | The product called only its three latest former voters, and the ids of replaced disks had filled those | It calls all of them in turns, three at a time |
 | `indexes` 31400057003: an index was still unswept 120 s after the last commit | The product. A sweep of 38 s was followed by a pause of three times that, on an idle primary | The pause ends 2 s after the last commit |
 
 **Why k = 0 needs a forced promotion after 19 of 100 runs with old disks.** Each is a primary that is rolled back to before its last election. In one history its disk was rolled back in place. In the other, the current disk exists and

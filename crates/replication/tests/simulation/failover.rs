@@ -390,6 +390,36 @@ fn copy_of_a_primary_from_before_its_first_follower_waits_for_the_call_of_a_succ
 }
 
 #[test]
+fn primary_calls_an_early_former_voter_after_the_replacement_of_many_others() {
+    let mut cluster = Cluster::new_with_sync_follower_count(None);
+    let copy = cluster.machines[PRIMARY].disk.copy_disk();
+    let [successor, replaced, spare] = [(); 3].map(|()| cluster.add_follower(PRIMARY));
+    cluster.run_for(Duration::from_secs(1));
+    // No `--follow` leads to the first primary any more.
+    for (index, upstream) in [
+        (successor, replaced),
+        (replaced, successor),
+        (spare, successor),
+    ] {
+        cluster.machines[index].options.follow = Some(upstream.to_string());
+        cluster.restart_node(index, None);
+        cluster.run_for(Duration::from_secs(2));
+    }
+    cluster.run_admin_command(successor, PROMOTE).unwrap();
+    cluster.crash_node(PRIMARY);
+    cluster.run_for(Duration::from_secs(15));
+    for seed in 0..4 {
+        cluster.restart_node(replaced, Some(FaultFileSystem::with_seed(seed)));
+        cluster.run_for(Duration::from_secs(2));
+    }
+    assert_eq!(cluster.get_membership(successor).former_voters.len(), 5);
+
+    cluster.restart_node(PRIMARY, Some(copy));
+
+    cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, successor));
+}
+
+#[test]
 fn restarted_follower_does_not_mistake_a_short_outage_for_a_lost_primary() {
     for streaming_ms in [0, 1500] {
         let mut cluster = create_cluster(2, 0);

@@ -37,6 +37,7 @@ pub(crate) struct Leader {
     loss_declared_at: Duration,
     next_review_at: Duration,
     next_survey_at: Duration,
+    survey_count: usize,
     /// The followers that were live at the last review.
     live: Vec<FollowerProgress>,
     /// Since when each voter has not been live.
@@ -100,6 +101,7 @@ impl Leader {
             loss_declared_at: now,
             next_review_at: now,
             next_survey_at: now,
+            survey_count: 0,
             live: Vec::new(),
             absent_voters: BTreeMap::new(),
             absent_members: BTreeMap::new(),
@@ -130,6 +132,7 @@ impl Leader {
         if now >= self.next_survey_at {
             self.next_survey_at = now + timings.fallback_delay;
             self.start_survey(now, &mut context.survey);
+            self.survey_count += 1;
         }
         let is_serving = self.start_serving(context);
         self.finish_command(now, is_serving);
@@ -240,16 +243,14 @@ impl Leader {
         let absent = membership
             .list_members()
             .filter(|peer| is_absent(peer.node_id));
-        // One that has just lost its vote may know no current address.
-        let former = (membership
-            .former_voters
-            .iter()
-            .rev()
-            .take(membership.current.voters.len()))
-        .filter(|peer| {
+        // One that has lost its vote may know no current address. Most are gone, so they take turns.
+        let former = Vec::from_iter(membership.former_voters.iter().filter(|peer| {
             !membership.removed_ids.contains(&peer.node_id) && !self.is_live(peer.node_id)
-        });
-        let peers = absent.chain(former).chain(&record.required_peers);
+        }));
+        let mut groups = former.rchunks(membership.current.voters.len());
+        let group_index = self.survey_count.checked_rem(groups.len());
+        let former = (group_index.and_then(|index| groups.nth(index)).into_iter()).flatten();
+        let peers = absent.chain(former.copied()).chain(&record.required_peers);
         let mut addresses = self.node.list_addresses(&Vec::from_iter(peers.cloned()));
         addresses.extend(self.node.find_absent_upstream());
         addresses
