@@ -24,6 +24,8 @@ class Settings:
     # One taskset list per node, primary first; empty for no affinity.
     node_cpu_lists: list[str]
     waybill_binary: Path
+    # The followers that must have synced a commit before its reply: 0 or 1.
+    sync_follower_count: int = 0
 
 
 def pin_command(command, cpu_list):
@@ -130,6 +132,7 @@ class PeerCluster(Cluster):
         environment = os.environ | {
             "BASE_PORT": str(self.settings.base_port),
             "REPLICA_COUNT": str(self.settings.follower_count),
+            "SYNC_REPLICAS": str(self.settings.sync_follower_count),
             "CPU_LISTS": " ".join(self.settings.node_cpu_lists),
         }
         arguments = [PEERS_SCRIPT, command, self.system, prefix, self.data_directory.parent]
@@ -143,11 +146,11 @@ class PeerCluster(Cluster):
 
 
 class WaybillCluster(Cluster):
-    """Waybill with its default settings, and like the peers with asynchronous followers only."""
+    """Waybill with its default settings, apart from the number of synchronous followers."""
 
-    def __init__(self, settings, serve_options=("--sync-followers=0",)):
+    def __init__(self, settings):
         super().__init__("waybill", settings)
-        self.serve_options = serve_options
+        self.serve_options = [f"--sync-followers={settings.sync_follower_count}"]
         self.processes = {}
 
     def start_nodes(self):

@@ -69,6 +69,9 @@ def parse_options(description):
     add_option("--rates", nargs="+", type=int, help="commit rates of the ledger load")
     add_option("--timeout", type=int, default=60, help="seconds that a step may overrun")
     add_option("--followers", type=int, default=4, help="per cluster; the peers need at least 1")
+    add_option(
+        "--sync-followers", type=int, choices=[0, 1], default=0, help="that sync each commit"
+    )
     add_option("--shipments", type=int, default=2_000_000, help="preloaded rows")
     add_option("--import-rows", type=int, default=1_000_000, help="200-byte rows per import")
     add_option("--base-port", type=int, default=24300, help="the primary's port")
@@ -94,6 +97,7 @@ def create_settings(options):
         options.followers,
         options.node_cpus.split(),
         options.waybill,
+        options.sync_followers,
     )
 
 

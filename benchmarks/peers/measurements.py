@@ -42,6 +42,9 @@ class Session:
         self.is_waybill = cluster.system == "waybill"
         # A hot counter stays locked through PostgreSQL's fsync, so it gets uniform keys.
         self.mix = "uniform" if cluster.system == "postgres" else "skewed"
+        # Only Valkey's clients must ask for a follower's sync themselves.
+        needs_wait = cluster.system == "valkey" and cluster.settings.sync_follower_count > 0
+        self.backend = "valkey-sync" if needs_wait else cluster.system
         self.follower_indexes = range(1, len(cluster.addresses))
 
     def recreate_cluster(self):
@@ -70,7 +73,7 @@ class Session:
     def build_ledgerbench_command(self, arguments, followers=None, cpu_list=None):
         primary, *all_followers = self.cluster.addresses
         followers = all_followers if followers is None else followers
-        command = [LEDGERBENCH, "--backend", self.cluster.system, "--primary", primary]
+        command = [LEDGERBENCH, "--backend", self.backend, "--primary", primary]
         command += ["--replicas", ",".join(followers)] if followers else []
         command += ["--shipments", self.options.shipments, *arguments]
         return pin_command(list(map(str, command)), cpu_list or self.options.generator_cpus)

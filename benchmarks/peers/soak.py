@@ -9,6 +9,7 @@ import json
 import socket
 import subprocess
 import sys
+from dataclasses import replace
 from pathlib import Path
 
 from clusters import WaybillCluster
@@ -45,7 +46,7 @@ def print_window(cluster, window):
 
 def main():
     options = parse_options(__doc__)
-    cluster = WaybillCluster(create_settings(options), serve_options=())
+    cluster = WaybillCluster(replace(create_settings(options), sync_follower_count=1))
     session = Session(cluster, options)
     arguments = ["--commit-rate", options.rates["waybill"][0]]
     arguments += ["--duration", options.ledger_duration, "--import-rows", options.import_rows]

@@ -26,6 +26,9 @@ pub trait Codec: Default + Send + 'static {
         output: &mut BytesMut,
     ) -> Result<()>;
 
+    /// Follows the last of the requests that are written together.
+    fn finish_requests(&mut self, _output: &mut BytesMut) {}
+
     /// Removes the complete replies from `input`, and passes them to their senders.
     fn deliver_replies(&mut self, input: &mut BytesMut) -> Result<()>;
 }
@@ -77,6 +80,9 @@ async fn run_io_loop<C: Codec>(
             request = requests.recv() => {
                 let Some((request, sender)) = request else { return Ok(()) };
                 codec.encode_request(request, sender, &mut output)?;
+                if requests.is_empty() {
+                    codec.finish_requests(&mut output);
+                }
             }
             result = writer.write_buf(&mut output), if !output.is_empty() => { result?; }
             result = reader.read_buf(&mut input) => ensure!(result? > 0, "unexpected end of stream"),

@@ -39,6 +39,8 @@ enum BackendName {
     Valkey,
     /// Valkey commands, with tracking reads in a read-only Lua script.
     ValkeyLua,
+    /// Valkey commands, with one `WAIT` after the commits that a connection sends together.
+    ValkeySync,
     Waybill,
 }
 
@@ -223,8 +225,9 @@ async fn main() -> Result<()> {
     let report = match options.backend {
         BackendName::Postgres => run_command::<postgres::Postgres>(&options).await?,
         BackendName::Tarantool => run_command::<tarantool::Tarantool>(&options).await?,
-        BackendName::Valkey => run_command::<valkey::Valkey<false>>(&options).await?,
-        BackendName::ValkeyLua => run_command::<valkey::Valkey<true>>(&options).await?,
+        BackendName::Valkey => run_command::<valkey::Valkey<false, false>>(&options).await?,
+        BackendName::ValkeyLua => run_command::<valkey::Valkey<true, false>>(&options).await?,
+        BackendName::ValkeySync => run_command::<valkey::Valkey<false, true>>(&options).await?,
         BackendName::Waybill => run_command::<waybill::Waybill>(&options).await?,
     };
     println!("{report}");
