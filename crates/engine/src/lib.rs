@@ -108,14 +108,3 @@ pub fn convert_storage_error(error: &StorageError) -> Error {
     };
     Error::new(code, error)
 }
-
-/// Reads the experimental setting `WAYBILL_X_<name>` once.
-#[macro_export]
-macro_rules! get_switch {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("WAYBILL_X_", $name)).map_or($default, |text| text.parse().unwrap())
-        });
-        *VALUE
-    }};
-}

@@ -57,7 +57,7 @@ impl Default for DatabaseOptions {
             memory_limit_bytes: 4 << 30,
             descriptor_limit: StoreOptions::default().descriptor_limit,
             insert_thread_count: (core_count / 2).clamp(1, MAX_INSERT_THREAD_COUNT),
-            min_queued_row_count: crate::get_switch!("ROWS", MIN_QUEUED_ROW_COUNT as u64) as usize,
+            min_queued_row_count: MIN_QUEUED_ROW_COUNT,
             log_retention_bytes: 4 << 30,
             log_retention_time: Duration::from_secs(120),
             log_retention_store_fraction: 0.0,

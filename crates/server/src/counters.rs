@@ -114,10 +114,6 @@ impl Drop for WriteGuard {
     }
 }
 
-pub fn get_own_pending_count() -> u64 {
-    get_shard().started_write_count.load(Relaxed) / 1000
-}
-
 pub fn has_pending_writes() -> bool {
     sum_shards(|shard| &shard.started_write_count) > sum_shards(|shard| &shard.ended_write_count)
 }

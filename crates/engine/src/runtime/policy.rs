@@ -45,7 +45,7 @@ pub fn get_sequencer_delay(
     if has_backlog {
         delay
     } else {
-        delay.max(group_interval.unwrap_or(Duration::from_micros(crate::get_switch!("SEQ", SEQUENCER_POLL_INTERVAL.as_micros() as u64))))
+        delay.max(group_interval.unwrap_or(SEQUENCER_POLL_INTERVAL))
     }
 }
 

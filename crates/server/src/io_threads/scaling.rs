@@ -106,9 +106,9 @@ impl ThreadScaler {
         }
         let mut count = self.active_count.load(Relaxed);
         let utilization = period.get_max_utilization();
-        let needed_count = (utilization * count as f64 / (MAX_PROJECTED_UTILIZATION * waybill_engine::get_switch!("UTIL", 100) as f64 / 100.0)).ceil() as usize;
+        let needed_count = (utilization * count as f64 / MAX_PROJECTED_UTILIZATION).ceil() as usize;
         period.needed_count = period.needed_count.max(needed_count);
-        let is_overloaded = is_saturated || utilization > MAX_UTILIZATION * waybill_engine::get_switch!("UTIL", 100) as f64 / 100.0;
+        let is_overloaded = is_saturated || utilization > MAX_UTILIZATION;
         let has_surplus = !is_overloaded && period.needed_count < count;
         if is_overloaded {
             count = (count + 1).min(self.thread_count);
