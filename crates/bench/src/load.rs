@@ -24,6 +24,9 @@ use crate::{LoadOptions, Rate, Statistics};
 
 /// An open-loop rate that leaves a generator thread idle for most of the time.
 const RATE_PER_THREAD: u32 = 50_000;
+/// With more connections, a request finds neither its socket nor its pipeline in the CPU's caches, and
+/// [`RATE_PER_THREAD`] takes over 80% of a thread.
+const CONNECTIONS_PER_THREAD: u32 = 750;
 const MAX_DEFAULT_THREAD_COUNT: u32 = 8;
 
 /// The addresses of a cluster's nodes, and how to connect to them.
@@ -142,7 +145,9 @@ impl TrafficShape<'_> {
         let thread_count = match self.rate {
             Rate::PerSecond(0) => 0,
             Rate::PerSecond(rate) => {
-                (self.thread_count).unwrap_or(rate.div_ceil(RATE_PER_THREAD).min(limit))
+                let needed_count = (rate.div_ceil(RATE_PER_THREAD))
+                    .max(self.connection_count.div_ceil(CONNECTIONS_PER_THREAD));
+                self.thread_count.unwrap_or(needed_count.min(limit))
             }
             Rate::Max => self.thread_count.unwrap_or(limit),
         };

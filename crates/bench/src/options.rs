@@ -86,7 +86,7 @@ pub struct LoadOptions {
     /// The most commits in flight per connection.
     #[arg(long, default_value_t = 16, value_name = "N", value_parser = value_parser!(u32).range(1..=4096))]
     pub commit_depth: u32,
-    /// Generator threads for commits [default: by rate and core count].
+    /// Generator threads for commits [default: by rate, connections and cores].
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=256))]
     pub commit_threads: Option<u32>,
     /// Tracking reads per second in total; `max` runs a closed loop.
@@ -98,7 +98,7 @@ pub struct LoadOptions {
     /// The most reads in flight per connection.
     #[arg(long, default_value_t = 16, value_name = "N", value_parser = value_parser!(u32).range(1..=4096))]
     pub read_depth: u32,
-    /// Generator threads for reads [default: by rate and core count].
+    /// Generator threads for reads [default: by rate, connections and cores].
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=256))]
     pub read_threads: Option<u32>,
     /// Milliseconds without a reply after which reads leave a node that the client avoids. That
