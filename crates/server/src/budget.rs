@@ -93,7 +93,7 @@ impl Reservation {
     /// Sets the size, whether or not it fits.
     #[inline]
     pub fn resize(&mut self, size_bytes: usize) {
-        let size_bytes = if waybill_engine::x(2) && size_bytes < 32000 {0} else {size_bytes / GRANULARITY_BYTES * GRANULARITY_BYTES};
+        let size_bytes = size_bytes / GRANULARITY_BYTES * GRANULARITY_BYTES;
         if size_bytes != self.size_bytes {
             // The wrapping difference also subtracts.
             self.budget

@@ -178,14 +178,6 @@ async fn run_requests(
                 session.transport.overdraft_permit = None;
             }
             Ok(Parsed::Incomplete) => {
-                if waybill_engine::x(0) {
-                    input.release_memory();
-                    let mut has_yielded = false;
-                    std::future::poll_fn(|context| match std::mem::replace(&mut has_yielded, true) {
-                        true => std::task::Poll::Ready(()),
-                        false => { context.waker().wake_by_ref(); std::task::Poll::Pending }
-                    }).await;
-                }
                 session.end_turn().await?;
                 if input.get_length() == 0 {
                     turn_bytes = 0;

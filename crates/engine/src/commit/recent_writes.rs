@@ -261,13 +261,6 @@ impl RecentWrites {
         }
     }
 
-    pub fn prefetch_buckets<'a>(&self, slots: impl Iterator<Item = &'a RowSlot>) {
-        for slot in slots {
-            self.current.rows.prefetch_bucket(slot.hash);
-            self.previous.rows.prefetch_bucket(slot.hash);
-        }
-    }
-
     /// Returns whether a commit after `lsn` has written or deleted any row.
     pub fn has_writes_after(&self, lsn: Lsn) -> bool {
         self.current.last_lsn > lsn

@@ -229,7 +229,7 @@ impl Sequencer {
             .advance_uptime(input.now, input.applied_lsn, next_lsn);
         submissions
             .iter()
-            .take(PREFETCH_DISTANCE + crate::x(7) as usize)
+            .take(PREFETCH_DISTANCE)
             .for_each(Submission::prefetch_lines);
         let mut completions = Vec::with_capacity(submissions.len());
         for submission in std::mem::take(&mut self.deferred) {
@@ -242,12 +242,7 @@ impl Sequencer {
         while self.get_work_bytes() < work_limit
             && let Some(submission) = submissions.pop_front()
         {
-            if crate::x(7) {
-                if let Some(later) = submissions.get(2) { later.prefetch_lines(); }
-                if let Some(WriteRequest::Commits(batch)) = submissions.front().map(|next| &next.request) {
-                    self.recent_writes.prefetch_buckets(batch.list_first_slots());
-                }
-            } else if let Some(later) = submissions.get(PREFETCH_DISTANCE - 1) {
+            if let Some(later) = submissions.get(PREFETCH_DISTANCE - 1) {
                 later.prefetch_lines();
             }
             self.admit_submission(input, submission, &mut completions);

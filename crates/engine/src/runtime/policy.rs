@@ -45,7 +45,7 @@ pub fn get_sequencer_delay(
     if has_backlog {
         delay
     } else {
-        delay.max(group_interval.unwrap_or(SEQUENCER_POLL_INTERVAL * if crate::x(5) {3} else {1}))
+        delay.max(group_interval.unwrap_or(SEQUENCER_POLL_INTERVAL))
     }
 }
 

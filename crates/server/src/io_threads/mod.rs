@@ -42,7 +42,6 @@ pub struct IoThread {
     work_start_time: Cell<Instant>,
     /// The number of times that the thread has waited for events.
     idle_count: Cell<u64>,
-    round_start_time: Cell<Instant>,
 }
 
 impl IoThread {
@@ -55,16 +54,6 @@ impl IoThread {
     fn begin_work(&self) {
         self.idle_count.update(|count| count + 1);
         self.work_start_time.set(Instant::now());
-        self.round_start_time.set(self.work_start_time.get());
-    }
-
-    fn end_work(&self) {
-        self.record_work();
-        let interval = Duration::from_micros(300);
-        let pause = interval.saturating_sub(self.work_start_time.get() - self.round_start_time.get());
-        if pause > interval / 4 && waybill_engine::x(9) {
-            std::thread::sleep(pause);
-        }
     }
 
     #[inline]
@@ -138,7 +127,7 @@ impl IoThreads {
                 .thread_name("disk-read")
                 .on_thread_start(|| ThreadClass::Background(BLOCKING_THREAD_NICENESS).apply())
                 .on_thread_unpark(|| with_current_thread(IoThread::begin_work))
-                .on_thread_park(|| with_current_thread(IoThread::end_work))
+                .on_thread_park(|| with_current_thread(IoThread::record_work))
                 .build()?;
             runtimes.push(runtime.handle().clone());
             let (completion_queue, delivery) = CompletionQueue::new();
@@ -149,7 +138,6 @@ impl IoThreads {
                 scaler: scaler.clone(),
                 work_start_time: Instant::now().into(),
                 idle_count: Cell::new(0),
-                round_start_time: Instant::now().into(),
                 busy_time: BusyTime::new(Instant::now()).into(),
             };
             let run = move || {
@@ -187,13 +175,8 @@ impl IoThreads {
         mut connection: Connection,
     ) {
         let mut has_turn = false;
-        if client.id == 100 { eprintln!("XSIZE {}", size_of_val(&*connection)); }
         loop {
             let interruption = poll_fn(|context| {
-                if waybill_engine::x(3) {
-                    waybill_engine::prefetch_lines(&raw const *client, 2);
-                    waybill_engine::prefetch_lines(std::ptr::from_ref(&*connection).cast::<u8>(), size_of_val(&*connection).div_ceil(64));
-                }
                 // A saturated thread may never park.
                 let idle_count = with_current_thread(|thread| {
                     thread.record_work();

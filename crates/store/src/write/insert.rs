@@ -133,7 +133,7 @@ impl<S> StoreWriter<S> {
         self.inserts.buffered_bytes = 0;
         let row_count: usize = buffers.iter().map(|buffer| buffer.1.get_row_count()).sum();
         let queued_row_count = self.inserts.totals.queued_row_count.load(SeqCst);
-        if row_count >= self.store.options.min_queued_row_count.saturating_mul(if waybill_prefetch::x(6) {4} else {1})
+        if row_count >= self.store.options.min_queued_row_count
             || (row_count > 0 && queued_row_count > 0)
         {
             self.queue_jobs(buffers.drain(..), row_count);
