@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinHandle;
 use waybill_engine::{CompletionQueue, ThreadClass};
+use waybill_prefetch::prefetch;
 
 use self::scaling::{BusyTime, ThreadScaler};
 use crate::clients::Client;
@@ -177,6 +178,10 @@ impl IoThreads {
         let mut has_turn = false;
         loop {
             let interruption = poll_fn(|context| {
+                // Among thousands of connections, this one's state has left the CPU's caches since its
+                // last poll, which would miss its lines one by one.
+                prefetch(&*connection);
+                prefetch(&*client);
                 // A saturated thread may never park.
                 let idle_count = with_current_thread(|thread| {
                     thread.record_work();
