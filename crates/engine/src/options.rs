@@ -12,6 +12,8 @@ const MAX_INSERT_THREAD_COUNT: usize = 4;
 
 /// Enough for two threads.
 const MIN_QUEUED_ROW_COUNT: usize = 512;
+/// A full step has more. Replay keeps up with smaller ones alone, which takes a tenth less CPU time.
+const MIN_QUEUED_BYTES: u64 = 256 << 10;
 
 /// Settings of a [`crate::Database`].
 #[derive(Clone, Debug)]
@@ -24,6 +26,8 @@ pub struct DatabaseOptions {
     pub insert_thread_count: usize,
     /// From this many rows in a step on, replay continues while they are inserted.
     pub min_queued_row_count: usize,
+    /// The rows must also take this much memory.
+    pub min_queued_bytes: u64,
     /// Log kept for followers and feed consumers, beyond what recovery needs.
     pub log_retention_bytes: u64,
     /// Newer log is also kept, while it is smaller than the free disk space.
@@ -58,6 +62,7 @@ impl Default for DatabaseOptions {
             descriptor_limit: StoreOptions::default().descriptor_limit,
             insert_thread_count: (core_count / 2).clamp(1, MAX_INSERT_THREAD_COUNT),
             min_queued_row_count: MIN_QUEUED_ROW_COUNT,
+            min_queued_bytes: MIN_QUEUED_BYTES,
             log_retention_bytes: 4 << 30,
             log_retention_time: Duration::from_secs(120),
             log_retention_store_fraction: 0.0,
@@ -86,6 +91,7 @@ impl DatabaseOptions {
             disk_reserve_bytes: self.disk_reserve_bytes,
             insert_thread_count: self.insert_thread_count,
             min_queued_row_count: self.min_queued_row_count,
+            min_queued_bytes: self.min_queued_bytes,
             // Each holds the key hashes of its file, and a buffer for each input.
             merge_thread_count: match self.get_memory_plan().is_large() {
                 true => self.insert_thread_count,

@@ -95,6 +95,7 @@ impl Settings {
             descriptor_limit: DatabaseOptions::default().descriptor_limit,
             insert_thread_count: 1,
             min_queued_row_count: [usize::MAX, 16, 4][seed as usize / 7 % 3],
+            min_queued_bytes: 0,
             index_step_row_count: 1 << (seed % 7),
             disk_reserve_bytes: choose_size(1 << 10..256 << 10),
             commit_id_retention: Duration::from_millis(choose_size(200..60_000)),

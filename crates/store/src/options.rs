@@ -40,6 +40,8 @@ pub struct StoreOptions {
     pub insert_thread_count: usize,
     /// From this many rows on, the writer queues their inserts instead of waiting for them.
     pub min_queued_row_count: usize,
+    /// The rows must also take this much memory.
+    pub min_queued_bytes: u64,
     /// The most threads of one step of a long merge. With more than one, file numbers depend on timing.
     pub merge_thread_count: usize,
     /// The length at which a file is finished. One compaction step writes about one file.
@@ -77,6 +79,7 @@ impl StoreOptions {
             staging_copy_bytes: (staging_bytes / 8).min(MIB),
             insert_thread_count: 1,
             min_queued_row_count: usize::MAX,
+            min_queued_bytes: 0,
             merge_thread_count: 1,
             file_bytes: (memory_limit_bytes / 4).min(128 * MIB),
             descriptor_limit: DEFAULT_DESCRIPTOR_LIMIT,

@@ -130,10 +130,11 @@ impl<S> StoreWriter<S> {
 
     fn dispatch_buffers(&mut self) {
         let mut buffers = mem::take(&mut self.inserts.buffers);
-        self.inserts.buffered_bytes = 0;
+        let memory_bytes = mem::take(&mut self.inserts.buffered_bytes);
         let row_count: usize = buffers.iter().map(|buffer| buffer.1.get_row_count()).sum();
         let queued_row_count = self.inserts.totals.queued_row_count.load(SeqCst);
-        if row_count >= self.store.options.min_queued_row_count
+        let options = &self.store.options;
+        if (row_count >= options.min_queued_row_count && memory_bytes >= options.min_queued_bytes)
             || (row_count > 0 && queued_row_count > 0)
         {
             self.queue_jobs(buffers.drain(..), row_count);
