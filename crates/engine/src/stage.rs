@@ -94,6 +94,8 @@ pub struct StepResult {
     pub(crate) is_inline: bool,
     /// The pause before the next step of the stage.
     pub(crate) delay: Duration,
+    /// What the sequencer has logged. The store's pressure extends the pause in proportion.
+    pub(crate) logged_bytes: u64,
 }
 
 impl StepResult {

@@ -19,6 +19,8 @@ const SEQUENCER_POLL_INTERVAL: Duration = Duration::from_micros(100);
 /// The rate to which a primary is slowed at a pressure of 0.8. It falls to zero as that nears 1.
 const THROTTLED_BYTES_PER_SECOND: f64 = 30e6;
 const MAX_THROTTLE_SECONDS: f64 = 0.5;
+/// The end of a flush lowers the pressure at once, and a throttled sequencer must notice that.
+const THROTTLE_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 /// The time between a follower's groups while no reader waits for one. Each takes six requests from
 /// a device that may be shared.
 pub const FOLLOWER_GROUP_INTERVAL: Duration = Duration::from_millis(20);
@@ -29,40 +31,55 @@ pub fn get_max_reply_lead_bytes(pressure: f64) -> u64 {
     if pressure < 0.5 { 1 << 20 } else { 0 }
 }
 
-/// Returns the pause after a sequencer step that logged `appended_bytes`. From a store `pressure`
-/// of 0.5, it slows admission, so that writes never hit a full stop. While groups overlap, each step
-/// becomes one, so the pause spaces them by `group_interval`.
-pub fn get_sequencer_delay(
-    appended_bytes: u64,
-    pressure: f64,
-    has_backlog: bool,
-    group_interval: Option<Duration>,
-) -> Duration {
+/// Returns the pause after a sequencer step. While groups overlap, each step becomes one, so the
+/// pause spaces them by `group_interval`.
+pub fn get_sequencer_delay(has_backlog: bool, group_interval: Option<Duration>) -> Duration {
+    match has_backlog {
+        true => Duration::ZERO,
+        false => group_interval.unwrap_or(SEQUENCER_POLL_INTERVAL),
+    }
+}
+
+/// Returns how long to sleep before the next call, `elapsed` after a sequencer step that logged
+/// `logged_bytes`, or `None` if the next step may begin. From a store `pressure` of 0.5, this slows
+/// admission, so that writes never hit a full stop.
+pub fn get_throttle_pause(logged_bytes: u64, pressure: f64, elapsed: Duration) -> Option<Duration> {
     let excess = (2.0 * pressure - 1.0).clamp(0.0, 1.0);
     let slowdown = excess.powi(2) / (1.0 - excess).max(f64::EPSILON);
-    let delay_seconds = slowdown * appended_bytes as f64 / THROTTLED_BYTES_PER_SECOND;
+    let delay_seconds = slowdown * logged_bytes as f64 / THROTTLED_BYTES_PER_SECOND;
     let delay = Duration::from_secs_f64(delay_seconds.min(MAX_THROTTLE_SECONDS));
-    if has_backlog {
-        delay
-    } else {
-        delay.max(group_interval.unwrap_or(SEQUENCER_POLL_INTERVAL))
-    }
+    (delay > elapsed).then(|| (delay - elapsed).min(THROTTLE_CHECK_INTERVAL))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    /// Returns the microseconds for which a step of 300 kB is throttled.
+    fn measure_throttle(get_pressure: impl Fn(Duration) -> f64) -> u128 {
+        let mut elapsed = Duration::ZERO;
+        while let Some(pause) = get_throttle_pause(300_000, get_pressure(elapsed), elapsed) {
+            elapsed += pause;
+        }
+        elapsed.as_micros()
+    }
+
     #[test]
     fn sequencer_slows_with_the_pressure() {
-        for (pressure, has_backlog, expected_us) in [
-            (0.0, true, 0),
-            (0.5, false, 100),
-            (0.75, true, 5000),
-            (1.0, true, 500_000),
-        ] {
-            let delay = get_sequencer_delay(300_000, pressure, has_backlog, None);
-            assert_eq!(delay.as_micros(), expected_us, "pressure={pressure}");
+        for (pressure, expected_us) in [(0.0, 0), (0.5, 0), (0.75, 5000), (1.0, 500_000)] {
+            assert_eq!(measure_throttle(|_| pressure), expected_us, "{pressure}");
         }
+    }
+
+    #[test]
+    fn throttle_ends_when_the_pressure_falls() {
+        let get_pressure = |elapsed: Duration| f64::from(elapsed.as_millis() < 7);
+        assert_eq!(measure_throttle(get_pressure), 7000);
+    }
+
+    #[test]
+    fn sequencer_polls_unless_it_has_a_backlog() {
+        assert_eq!(get_sequencer_delay(true, None), Duration::ZERO);
+        assert_eq!(get_sequencer_delay(false, None).as_micros(), 100);
     }
 }

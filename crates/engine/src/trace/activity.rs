@@ -24,17 +24,20 @@ pub enum Activity {
     Scrub,
     /// Builds or sweeps an index.
     Index,
+    /// Slows admission, because flushes or merges are behind.
+    Throttle,
 }
 
 impl Activity {
     /// Each activity, and its name in `INFO` and `SLOWLOG`.
-    pub const ALL: [(Self, &str); 6] = [
+    pub const ALL: [(Self, &str); 7] = [
         (Self::Flush, "flush"),
         (Self::Merge, "merge"),
         (Self::Import, "import"),
         (Self::Segments, "segments"),
         (Self::Scrub, "scrub"),
         (Self::Index, "index"),
+        (Self::Throttle, "throttle"),
     ];
 
     pub(super) fn from_stage(stage: Stage) -> Option<Self> {

@@ -113,6 +113,11 @@ impl Trace {
 
     /// Counts a step of `stage` as running until the result is dropped, if it is background work.
     pub(crate) fn observe_step(&self, stage: Stage) -> Option<impl Drop> {
+        Some(self.observe_activity(Activity::from_stage(stage)?))
+    }
+
+    /// Records that `activity` runs until the result is dropped.
+    pub(crate) fn observe_activity(&self, activity: Activity) -> impl Drop {
         struct RunningStep<'a>(&'a Trace, Activity, Micros);
         impl Drop for RunningStep<'_> {
             fn drop(&mut self) {
@@ -120,9 +125,9 @@ impl Trace {
                 (trace.activities).end_step(activity, start_time, trace.get_time());
             }
         }
-        let (activity, start_time) = (Activity::from_stage(stage)?, self.get_time());
+        let start_time = self.get_time();
         self.activities.begin_step(activity, start_time);
-        Some(RunningStep(self, activity, start_time))
+        RunningStep(self, activity, start_time)
     }
 
     /// Describes the frames after `reported_lsn` through `lsn`, which this voter is about to report.
