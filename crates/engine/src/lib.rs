@@ -108,4 +108,3 @@ pub fn convert_storage_error(error: &StorageError) -> Error {
     };
     Error::new(code, error)
 }
-pub use waybill_prefetch::{x, prefetch_lines, prefetch_for_write};

@@ -32,17 +32,3 @@ pub fn prefetch_lines<T>(start: *const T, line_count: usize) {
         }
     }
 }
-
-/// x
-pub static MODE: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
-/// x
-#[inline]
-pub fn x(bit: u32) -> bool { MODE.load(std::sync::atomic::Ordering::Relaxed) >> bit & 1 == 1 }
-/// x
-#[inline]
-pub fn prefetch_for_write<T>(start: *const T, length: usize) {
-    for offset in (0..length).step_by(CACHE_LINE_BYTES) {
-        // SAFETY: x
-        unsafe { std::arch::asm!("prefetchw [{}]", in(reg) start.cast::<u8>().wrapping_add(offset), options(nostack, preserves_flags)) };
-    }
-}

@@ -367,7 +367,6 @@ impl Transport {
 
     /// Sends as much as is ready, and registers for whatever blocks the rest.
     fn send_replies(&mut self, context: &mut Context<'_>) -> io::Result<()> {
-        if waybill_engine::x(3) { waybill_prefetch::prefetch(&*self.stream); self.replies.prefetch_front(); }
         self.register_socket();
         self.replies.collect_replies(context);
         self.is_socket_full = self.poll_send(context)?.is_pending();
@@ -384,13 +383,6 @@ impl Transport {
         while let bytes = self.replies.get_unsent_bytes()
             && !bytes.is_empty()
         {
-            if waybill_engine::x(0) && bytes.len() <= 256 && bytes[0] == b':' {
-                let length = bytes.len();
-                crate::io_threads::queue_send(self.watchdog.socket, bytes);
-                self.replies.mark_sent(length);
-                continue;
-            }
-            crate::io_threads::flush_sends();
             let length = ready!(Pin::new(&mut self.stream).poll_write(context, bytes))?;
             if length == 0 {
                 return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));

@@ -31,7 +31,7 @@ pub enum Blocker {
 }
 
 pub struct Watchdog {
-    pub socket: RawFd,
+    socket: RawFd,
     timer: Pin<Box<Sleep>>,
     /// The bytes sent and received since `stall_tick_count` was 0.
     progress_bytes: usize,

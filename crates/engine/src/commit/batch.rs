@@ -180,34 +180,9 @@ pub(super) struct BoundOperation {
     pub action: BoundAction,
 }
 
-thread_local! {
-    static POOL: std::cell::RefCell<Vec<CommitBatch>> = Default::default();
-}
-
 impl CommitBatch {
-    pub(super) fn recycle(mut self) {
-        if self.arena.capacity() > 4096 { return; }
-        (self.author, self.read_set, self.partial, self.is_cold) = (None, None, None, false);
-        self.arena.clear(); self.commits.clear(); self.operations.clear(); self.rows.clear();
-        POOL.with_borrow_mut(|pool| if pool.len() < 256 { pool.push(self) });
-    }
-
     /// Returns an empty batch that takes effect after the batches submitted earlier with `client_id`.
     pub fn new(client_id: ClientId) -> Self {
-        if crate::x(1) && let Some(mut batch) = POOL.with_borrow_mut(|pool| {
-            let batch = pool.pop();
-            if let Some(next) = pool.last() {
-                use waybill_prefetch::prefetch_for_write as w;
-                w(next.arena.as_ptr(), 1280);
-                w(next.commits.as_ptr(), size_of::<Commit>());
-                w(next.rows.as_ptr(), 4 * size_of::<RowSlot>());
-                w(next.operations.as_ptr(), 5 * size_of::<BoundOperation>());
-            }
-            batch
-        }) {
-            batch.client_id = client_id;
-            return batch;
-        }
         Self {
             client_id,
             ..Self::default()

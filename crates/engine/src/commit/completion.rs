@@ -25,15 +25,6 @@ impl CompletionQueue {
         let (sender, mut receiver) = mpsc::unbounded_channel::<Vec<Completion>>();
         let delivery = async move {
             while let Some(completions) = receiver.recv().await {
-                if crate::x(4) {
-                    waybill_prefetch::prefetch(&completions[..completions.len().min(32)]);
-                    for completion in completions.iter().take(64) {
-                        use waybill_prefetch::prefetch_for_write as w;
-                        w(completion.outcomes.as_ptr(), 1);
-                        w(unsafe { std::mem::transmute_copy::<_, *const u8>(&completion.sender.channel) }, 128);
-                        if let Some(batch) = &completion.batch { w(batch.commits.as_ptr(), 200); }
-                    }
-                }
                 completions.into_iter().for_each(Completion::deliver);
             }
         };
@@ -112,7 +103,6 @@ impl Completion {
     pub(super) fn deliver(self) {
         // An error means that the client has disconnected.
         let _ = self.sender.channel.send(self.outcomes);
-        if crate::x(1) && let Some(batch) = self.batch { batch.recycle() }
     }
 }
 

@@ -69,32 +69,6 @@ thread_local! {
     static CURRENT_THREAD: OnceCell<IoThread> = const { OnceCell::new() };
 }
 
-thread_local! {
-    static SENDS: RefCell<(io_uring::IoUring, Vec<(i32, [u8; 256], u32)>)> = RefCell::new((io_uring::IoUring::builder().setup_single_issuer().setup_defer_taskrun().build(64).unwrap(), Vec::new()));
-}
-
-pub fn queue_send(socket: i32, bytes: &[u8]) {
-    if SENDS.with_borrow_mut(|(_, sends)| {
-        let mut buffer = [0; 256];
-        buffer[..bytes.len()].copy_from_slice(bytes);
-        sends.push((socket, buffer, bytes.len() as u32));
-        sends.len() >= 32
-    }) { flush_sends() }
-}
-
-pub fn flush_sends() {
-    SENDS.with_borrow_mut(|(ring, sends)| {
-        if sends.is_empty() { return; }
-        for (socket, buffer, length) in sends.iter() {
-            let entry = io_uring::opcode::Send::new(io_uring::types::Fd(*socket), buffer.as_ptr(), *length).flags(libc::MSG_DONTWAIT | libc::MSG_NOSIGNAL).build();
-            unsafe { ring.submission().push(&entry).unwrap() };
-        }
-        ring.submit_and_wait(sends.len()).unwrap();
-        ring.completion().for_each(drop);
-        sends.clear();
-    })
-}
-
 /// Calls `visit` with the state of the calling thread, which must be an I/O thread.
 #[inline]
 pub fn with_current_thread<T>(visit: impl FnOnce(&IoThread) -> T) -> T {
@@ -154,7 +128,7 @@ impl IoThreads {
                 .thread_name("disk-read")
                 .on_thread_start(|| ThreadClass::Background(BLOCKING_THREAD_NICENESS).apply())
                 .on_thread_unpark(|| with_current_thread(IoThread::begin_work))
-                .on_thread_park(|| { flush_sends(); with_current_thread(IoThread::record_work) })
+                .on_thread_park(|| with_current_thread(IoThread::record_work))
                 .build()?;
             runtimes.push(runtime.handle().clone());
             let (completion_queue, delivery) = CompletionQueue::new();
@@ -214,7 +188,6 @@ impl IoThreads {
                     thread.idle_count.get()
                 });
                 if self.scaler.choose_thread(client.id) != index {
-                    flush_sends();
                     return Poll::Ready(Some(Interruption::Move));
                 }
                 let Some(share) = &*client.share.load() else {
