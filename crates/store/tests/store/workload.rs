@@ -163,6 +163,7 @@ impl Workload {
         let options = StoreOptions {
             insert_thread_count: 1,
             min_queued_row_count: [1, 8, usize::MAX][seed as usize % 3],
+            min_queued_bytes: 0,
             merge_thread_count: 1,
             spare_bytes: [0, 64 << 10][seed as usize % 2],
             min_base_file_count: [2048, 4][(seed + seed / 6) as usize % 2],
