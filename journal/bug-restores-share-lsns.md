@@ -60,7 +60,13 @@ restores of two repositories meet; before, these were ordered too. The reservati
 ## What remains, and why
 
 A bare integer x from restore A reaches restore B, which has logged x itself. That needs an A whose range B could not see (no write access, or another copy of the repository), or an A that has
-outgrown its range.
+outgrown its range. Commits need three years at 40,000/s for that, but two gaps get there sooner:
+
+- A restart with k = 0 skips one LSN per microsecond since the restore, so it leaves a range of 2^42 to 2^43 after 51 to 102 days. A restored database has k = 0 until its third node.
+- With a restore every day, the ranges settle at about a day of the clock, 8.6e10. One forced promotion (1.1e12) leaves such a range, and so does a restart with k = 0 after a day.
+  The test below shows only that a first range holds a promotion.
+
+A then issues LSNs somewhere in the ranges of later restores. It shares one with B only where B has logged that very number.
 
 No rule closes that. Take any LSN x that B will issue. In one world B is the only restore, or A has stayed in its range, and a client sends the x that B gave it: B must accept. In the other, A has reached x
 through commits and promotions that were never archived, and a client sends the x that A gave it. B has read the same repository and the same clock, and receives the same bytes. A cannot help either: it does not

@@ -1,6 +1,6 @@
 # Checks and cost of the fixes since `154fe1c`
 
-[Promises](../docs/promises.md#results) has the results of the fault runs.
+[Another entry](fault-test-results.md) has the results of the fault runs.
 
 ## Fixes caused bugs
 

@@ -1,5 +1,5 @@
 //! Tests of the `waybill` binary as real processes, with real sockets and files.
-//! `docs/promises.md` lists which promise each of them checks.
+//! `docs/testing.md` lists which promise each of them checks.
 
 mod authentication;
 mod backup;

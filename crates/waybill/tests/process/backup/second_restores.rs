@@ -24,7 +24,7 @@ fn restores_of_one_repository_get_distant_lsns() {
     let repository = Repository::create();
     repository.back_up(&Node::create_primary(""), "");
     let lsns = [(); 3].map(|()| commit_row(&repository.restore(""), 1));
-    // At 40,000 commits a second, that distance lasts three years.
+    // At 40,000 commits a second, that distance lasts three years, or 46 days across a restart with k = 0.
     assert!(lsns.is_sorted_by(|first, second| first + 4_000_000_000_000 < *second));
 }
 
