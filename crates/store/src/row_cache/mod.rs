@@ -12,6 +12,7 @@ mod entry;
 mod heap;
 mod key_filter;
 mod listing;
+mod old_versions;
 mod reads;
 mod set;
 mod set_table;
@@ -33,7 +34,7 @@ pub use self::listing::CachedQuery;
 pub use self::reads::CachedRows;
 pub(crate) use self::reads::{Fill, Probe};
 use self::set_table::{SetGuard, SetTable};
-use crate::{KeyPrefix, TableId, TableOptions};
+use crate::{KeyPrefix, SequenceNumber, TableId, TableOptions};
 
 /// The bulk changes of all tables, and the filter of one staged table, may each take this fraction of
 /// the capacity on top of it. All staged filters together may take twice as much.
@@ -63,6 +64,8 @@ struct Counters {
 pub(crate) struct RowCache {
     sets: SetTable,
     operator: &'static dyn MergeOperator,
+    /// The sequence number of the current view.
+    published_sequence: AtomicU64,
     /// The memory of the changes in all logs.
     change_bytes: Arc<AtomicU64>,
     /// The memory of all [`StagedFilters`].
@@ -75,6 +78,7 @@ impl RowCache {
         Arc::new(Self {
             sets: SetTable::new(capacity_bytes),
             operator,
+            published_sequence: AtomicU64::new(0),
             change_bytes: Arc::default(),
             staged_filter_bytes: Arc::default(),
             counters: Default::default(),
@@ -96,6 +100,11 @@ impl RowCache {
     /// See [`SetTable::set_capacity`].
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.sets.set_capacity(capacity_bytes);
+    }
+
+    /// Lets the writer drop the [old versions](old_versions) that precede the view with `sequence`.
+    pub fn record_publication(&self, sequence: SequenceNumber) {
+        self.published_sequence.store(sequence.0, Relaxed);
     }
 
     pub fn get_statistics(&self) -> RowCacheStatistics {

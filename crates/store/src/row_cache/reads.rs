@@ -141,9 +141,15 @@ impl TableCache {
         };
         guard.set.record_hit(way);
         let entry = guard.set.get_entry(way);
-        if entry.get_header().min_sequence > view_sequence || !entry.covers_limit(limit) {
+        let entry = match entry.get_header().min_sequence <= view_sequence {
+            true => Some(entry),
+            false => {
+                (guard.set.old_versions.get_or_insert_default()).find_entry(&key, view_sequence)
+            }
+        };
+        let Some(entry) = entry.filter(|entry| entry.covers_limit(limit)) else {
             return create_miss(true);
-        }
+        };
         self.shared.get_counters().hit_count.fetch_add(1, Relaxed);
         Probe::Hit(entry.clone())
     }

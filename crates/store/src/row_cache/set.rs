@@ -7,9 +7,11 @@ use waybill_prefetch::{CACHE_LINE_BYTES, defer_prefetch_lines, prefetch_lines};
 
 use super::entry::{CacheEntry, EntryKey};
 use super::heap::SLOT_ALIGNMENT;
+use super::old_versions::OldVersions;
 use crate::SequenceNumber;
 
 pub const WAY_COUNT: usize = 16;
+const REFUSED_TAG_COUNT: usize = 12;
 /// Each hit adds this to the credit of an entry. Each pass of the clock hand takes one for every
 /// [`WORDS_PER_CREDIT`], so the entries with the most hits per byte stay.
 const HIT_CREDIT: u8 = 4;
@@ -24,6 +26,8 @@ const MAX_UNREAD_WRITE_COUNT: u8 = 64;
 pub struct Set {
     /// At least the sequence number of every write whose key or prefix hashes to this set.
     pub write_sequence: SequenceNumber,
+    /// Present while readers find entries that are newer than their views.
+    pub old_versions: Option<Box<OldVersions>>,
     /// 0 marks an empty way.
     tags: [u16; WAY_COUNT],
     credits: [u8; WAY_COUNT],
@@ -31,7 +35,7 @@ pub struct Set {
     /// See [`count_words`].
     word_counts: [u8; WAY_COUNT],
     /// The tags of the last misses that a full cache has not admitted, newest first.
-    refused_tags: [u16; WAY_COUNT],
+    refused_tags: [u16; REFUSED_TAG_COUNT],
     entries: [Option<CacheEntry>; WAY_COUNT],
 }
 
@@ -111,12 +115,25 @@ impl Set {
         is_kept
     }
 
+    /// Removes the old versions that are wrong from `sequence` on, and returns their memory.
+    #[inline]
+    pub fn remove_old_versions(&mut self, sequence: SequenceNumber) -> u64 {
+        let Some(versions) = &mut self.old_versions else {
+            return 0;
+        };
+        let removed_bytes = versions.remove_before(sequence);
+        if versions.is_unused() || sequence == SequenceNumber::MAX {
+            self.old_versions = None;
+        }
+        removed_bytes
+    }
+
     pub fn was_refused(&self, hash: u64) -> bool {
         self.refused_tags.contains(&get_tag(hash))
     }
 
     pub fn record_refusal(&mut self, hash: u64) {
-        self.refused_tags.copy_within(..WAY_COUNT - 1, 1);
+        self.refused_tags.copy_within(..REFUSED_TAG_COUNT - 1, 1);
         self.refused_tags[0] = get_tag(hash);
     }
 
@@ -158,6 +175,7 @@ impl Set {
         }
         let mut other = Self {
             entries: Default::default(),
+            old_versions: None,
             ..*self
         };
         for way in 0..WAY_COUNT {

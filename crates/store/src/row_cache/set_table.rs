@@ -13,6 +13,7 @@ use waybill_prefetch::{CACHE_LINE_BYTES, defer_prefetch};
 use super::entry::{CacheEntry, EntryKey};
 use super::heap::Evacuation;
 use super::set::Set;
+use crate::SequenceNumber;
 
 const SETS_PER_SEGMENT: usize = 256;
 /// The table grows above this mean. The sets that are split last have up to twice as many.
@@ -32,7 +33,7 @@ const _: () = assert!(size_of::<LockedSet>() == 4 * CACHE_LINE_BYTES);
 
 #[derive(Default)]
 struct Usage {
-    /// The entries and the sets.
+    /// The entries, their old versions and the sets.
     bytes: AtomicU64,
     entry_count: AtomicU64,
     clock_hand: AtomicUsize,
@@ -92,6 +93,7 @@ impl SetTable {
         if let Some(evacuation) = Evacuation::begin(self.get_available_bytes() as usize) {
             for index in (0..).take_while(|&index| index < self.set_count.load(Acquire)) {
                 let mut set = self.get_set(index).0.lock();
+                self.remove_old_versions(&mut set, SequenceNumber::MAX);
                 (set.iter_entries_mut()).for_each(|entry| entry.relocate(&evacuation));
             }
         }
@@ -103,6 +105,7 @@ impl SetTable {
         for _ in (0..MAX_AGED_SET_COUNT).take_while(|_| has_excess()) {
             let index = self.usage.clock_hand.fetch_add(1, Relaxed) % self.set_count.load(Acquire);
             let mut set = self.get_set(index).0.lock();
+            self.remove_old_versions(&mut set, SequenceNumber::MAX);
             set.age_entries(|entry| self.record_removal(&entry));
         }
         !has_excess()
@@ -172,6 +175,14 @@ impl SetTable {
         &self.segments[index / SETS_PER_SEGMENT][index % SETS_PER_SEGMENT]
     }
 
+    /// See [`Set::remove_old_versions`].
+    #[inline]
+    pub fn remove_old_versions(&self, set: &mut Set, sequence: SequenceNumber) {
+        if let removed_bytes @ 1.. = set.remove_old_versions(sequence) {
+            self.usage.bytes.fetch_sub(removed_bytes, Relaxed);
+        }
+    }
+
     fn record_removal(&self, entry: &CacheEntry) {
         self.usage
             .bytes
@@ -193,6 +204,20 @@ impl SetGuard<'_> {
         usage.entry_count.fetch_add(1, Relaxed);
         if let Some(replaced) = self.set.insert_entry(key, entry) {
             self.table.record_removal(&replaced);
+        }
+    }
+
+    /// Keeps the entry in `way` for the views before `end_sequence`, if readers are likely to need it.
+    #[inline]
+    pub fn keep_old_version(&mut self, way: usize, end_sequence: SequenceNumber) {
+        if let Some(mut versions) = self.set.old_versions.take() {
+            let entry = self.set.get_entry(way);
+            if entry.get_header().min_sequence < end_sequence
+                && versions.try_add_entry(entry, end_sequence)
+            {
+                (self.table.usage.bytes).fetch_add(entry.get_memory_bytes(), Relaxed);
+            }
+            self.set.old_versions = Some(versions);
         }
     }
 

@@ -1,5 +1,7 @@
 //! How the writer keeps the entries current. Each call must precede the publication of its change.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use arrayvec::ArrayVec;
 use waybill_entry::FoldedEntry;
 use waybill_memtable::Entry;
@@ -15,7 +17,7 @@ const BATCH_LENGTH: usize = 16;
 const PREFIX_KINDS: [EntryKind; 2] = [EntryKind::ForwardPrefix, EntryKind::ReversePrefix];
 
 impl TableCache {
-    /// Applies `writes`, which are in the order of their sequence numbers.
+    /// Applies `writes`, which are in the order of their sequence numbers. No view lies between them.
     pub fn apply_writes(&self, writes: &[Entry<'_>]) {
         self.apply_to_kinds(writes, &[EntryKind::Row], Some);
         self.apply_to_kinds(writes, &PREFIX_KINDS, |key| {
@@ -38,6 +40,8 @@ impl TableCache {
             return;
         }
         let (sets, mut folded) = (&self.shared.sets, FoldedEntry::default());
+        let first_sequence = writes[0].sequence_number;
+        let published_sequence = SequenceNumber(self.shared.published_sequence.load(Relaxed));
         for batch in writes.chunks(BATCH_LENGTH) {
             let mut targets = ArrayVec::<_, BATCH_LENGTH>::new();
             for write in batch {
@@ -51,6 +55,7 @@ impl TableCache {
             targets.retain(|(key, write)| {
                 let mut guard = sets.lock_set(key.hash);
                 guard.set.record_write(write.sequence_number);
+                sets.remove_old_versions(&mut guard.set, published_sequence);
                 guard.set.prefetch_entries(key.hash)
             });
             issue_deferred_prefetches();
@@ -58,6 +63,7 @@ impl TableCache {
                 let mut guard = sets.lock_set(key.hash);
                 for &kind in kinds {
                     if let Some(way) = self.find_valid_way(&mut guard, &EntryKey { kind, ..key }) {
+                        guard.keep_old_version(way, first_sequence);
                         guard.update_entry(way, |entry| {
                             entry.apply_write(write, self.shared.operator, &mut folded)
                         });

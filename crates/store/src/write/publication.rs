@@ -62,6 +62,7 @@ impl<S> Publication<S> {
                 state.begin_checkpoint(self.lsn, metadata);
             }
         });
+        store.row_cache.record_publication(self.sequence);
         store.unsealed_bytes.store(self.unsealed_bytes, Relaxed);
         for memtable in self.retired_memtables {
             store.flush_queue.seal(memtable);

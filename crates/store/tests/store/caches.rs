@@ -14,13 +14,17 @@ fn format_event_key(prefix_index: u64, lsn: u64) -> Vec<u8> {
 
 /// Commits a row and an event for each index.
 fn write_events(fixture: &mut Fixture, indexes: Range<u64>) {
+    write_unpublished_events(fixture, indexes);
+    fixture.publish();
+}
+
+fn write_unpublished_events(fixture: &mut Fixture, indexes: Range<u64>) {
     fixture.lsn += 1;
     for index in indexes {
         let value = [fixture.lsn as u8; 100];
         fixture.write_row(TABLE, format!("{index:05}").as_bytes(), Some(&value));
         fixture.write_row(TABLE, &format_event_key(index, fixture.lsn), Some(&value));
     }
-    fixture.publish();
 }
 
 fn create_cold_store() -> Fixture {
@@ -70,6 +74,31 @@ fn cached_rows_survive_writes_flushes_and_merges() {
         write_events(&mut fixture, 0..PREFIX_COUNT);
         fixture.complete_checkpoint();
         fixture.run_compactions();
+        assert_eq!(read_events(&fixture, 0..100, IoMode::CacheOnly), 200);
+    }
+}
+
+#[test]
+fn current_view_uses_the_entries_that_unpublished_writes_have_changed() {
+    let mut fixture = create_cold_store();
+    read_events(&fixture, 0..100, IoMode::Blocking);
+    // The first misses make the sets keep old versions.
+    for expected_hit_count in [0, 200, 200] {
+        let mut models = Vec::new();
+        for _ in 0..3 {
+            models.push(fixture.model.clone());
+            write_unpublished_events(&mut fixture, 0..100);
+            fixture.prepare_publication();
+        }
+        fixture.writer.finish_inserts();
+        let newest_model = fixture.model.clone();
+        for model in models {
+            fixture.model = model;
+            let hit_count = read_events(&fixture, 0..100, IoMode::Blocking);
+            assert_eq!(hit_count, expected_hit_count);
+            fixture.publish_oldest_step();
+        }
+        fixture.model = newest_model;
         assert_eq!(read_events(&fixture, 0..100, IoMode::CacheOnly), 200);
     }
 }
