@@ -65,10 +65,9 @@ impl<'a> Row<'a> {
         (!entry.get_value().is_tombstone()).then_some(Self(RowSource::Layers(entry)))
     }
 
-    /// Returns `None` if the row was deleted after it was cached.
-    pub(crate) fn from_cache_entry(entry: CacheEntry) -> Option<Self> {
-        let has_row = entry.iter_rows().next().is_some();
-        has_row.then_some(Self(RowSource::Cache(entry)))
+    /// `entry` must have a row.
+    pub(crate) fn from_cache_entry(entry: CacheEntry) -> Self {
+        Self(RowSource::Cache(entry))
     }
 
     pub(crate) fn is_in_memtable(&self) -> bool {

@@ -19,7 +19,7 @@ use crate::read::lookup::find_entry;
 use crate::read::scan::{ScanOptions, scan_layers};
 use crate::read::tombstone_spans::{SpanQueue, SpanReport};
 use crate::repair::damage::DamageRegistry;
-use crate::row_cache::{CachedRows, Fill, Probe, TableCache};
+use crate::row_cache::{CachedRows, Fill, Probe, ReadPosition, TableCache};
 use crate::{SequenceNumber, TableId, TableScanner};
 
 /// The number of lookups whose cache misses one core can overlap.
@@ -104,8 +104,8 @@ impl<S> View<S> {
         let Some(table) = self.find_table(table) else {
             return Ok(None);
         };
-        let fill = match table.cache.find_row(key, self.sequence).await {
-            Probe::Hit(entry) => return Ok(Row::from_cache_entry(entry)),
+        let fill = match table.cache.find_row(key, self.get_position(table)).await {
+            Probe::Hit(rows) => return Ok(rows.into_row_entry().map(Row::from_cache_entry)),
             Probe::Miss(fill) => Some(fill),
             Probe::Uncacheable => None,
         };
@@ -165,9 +165,9 @@ impl<S> View<S> {
                 false => ControlFlow::Continue(()),
             }
         };
-        let mut fill = match table.cache.find_scan(scan, self.sequence).await {
-            Probe::Hit(entry) => {
-                let _ = CachedRows::new(entry, scan.limit).visit_rows(visit);
+        let mut fill = match table.cache.find_scan(scan, self.get_position(table)).await {
+            Probe::Hit(rows) => {
+                let _ = rows.visit_rows(visit);
                 return Ok(());
             }
             Probe::Miss(fill) => Some(fill),
@@ -231,9 +231,9 @@ impl<S> View<S> {
         table: TableId,
         scan: ScanOptions<'_>,
     ) -> Option<CachedRows> {
-        let cache = &self.find_table(table)?.cache;
-        match cache.find_scan(scan, self.sequence).await {
-            Probe::Hit(entry) => Some(CachedRows::new(entry, scan.limit)),
+        let table = self.find_table(table)?;
+        match table.cache.find_scan(scan, self.get_position(table)).await {
+            Probe::Hit(rows) => Some(rows),
             _ => None,
         }
     }
@@ -317,6 +317,14 @@ impl<S> View<S> {
     #[inline]
     pub fn has_table(&self, table: TableId) -> bool {
         self.find_table(table).is_some()
+    }
+
+    #[inline]
+    fn get_position(&self, table: &TableView) -> ReadPosition {
+        ReadPosition {
+            sequence: self.sequence,
+            expiry_lsn: table.expiry_lsn,
+        }
     }
 
     pub(crate) fn find_table(&self, id: TableId) -> Option<&TableView> {

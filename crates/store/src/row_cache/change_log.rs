@@ -1,5 +1,5 @@
-//! The changes of a table that are too large to apply to its entries: imports, range deletes and
-//! expiries. An entry is checked against the newer ones when it is next used.
+//! The changes of a table that are too large to apply to its entries: imports and range deletes.
+//! An entry is checked against the newer ones when it is next used.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use super::entry::{CacheEntry, EntryKey, EntryKind};
 use super::key_filter::KeyFilter;
 use crate::SequenceNumber;
 
-/// An entry that is not used during this many changes becomes invalid. All expiries count as one.
+/// An entry that is not used during this many changes becomes invalid.
 const MAX_CHANGE_COUNT: usize = 64;
 /// Set in [`ChangeLog::state`] once a reader has tried to add an entry.
 const IS_TRACKED: u64 = 1 << 63;
@@ -20,32 +20,23 @@ const IS_TRACKED: u64 = 1 << 63;
 pub enum BulkChange {
     Import(KeyFilter),
     RangeDelete { from: Box<[u8]>, before: Box<[u8]> },
-    Expiry { expiry_lsn: u64 },
 }
 
 impl BulkChange {
-    fn may_affect(&self, key: &EntryKey<'_>, entry: &CacheEntry) -> bool {
+    fn may_affect(&self, key: &EntryKey<'_>) -> bool {
         match self {
             Self::Import(filter) => filter.may_contain(key.hash),
             Self::RangeDelete { from, before } => {
                 let starts_inside = key.kind != EntryKind::Row && from.starts_with(key.name);
                 (**from <= *key.name || starts_inside) && *key.name < **before
             }
-            Self::Expiry { expiry_lsn } => entry.iter_rows().any(|row| row.version < *expiry_lsn),
         }
-    }
-
-    /// Returns whether this change affects every entry that `older` does.
-    fn includes_change(&self, older: &Self) -> bool {
-        matches!((self, older), (Self::Expiry { expiry_lsn }, Self::Expiry { expiry_lsn: older_lsn })
-            if expiry_lsn >= older_lsn)
     }
 
     fn get_memory_bytes(&self) -> u64 {
         match self {
             Self::Import(filter) => filter.get_memory_bytes(),
             Self::RangeDelete { from, before } => (from.len() + before.len()) as u64,
-            Self::Expiry { .. } => 0,
         }
     }
 }
@@ -80,15 +71,8 @@ pub struct ChangeLog {
     state: AtomicU64,
     /// Includes the discarded changes. Grows after `state`, and while `changes` is locked.
     change_count: AtomicU64,
-    changes: RwLock<Changes>,
-}
-
-#[derive(Default)]
-struct Changes {
-    /// Each with its number, which counts from 1. Oldest first.
-    retained: VecDeque<(u64, Arc<RetainedChange>)>,
-    /// The number of the last change that was discarded although no retained one includes it.
-    discarded_number: u64,
+    /// The last ones, oldest first.
+    changes: RwLock<VecDeque<Arc<RetainedChange>>>,
 }
 
 impl ChangeLog {
@@ -118,6 +102,15 @@ impl ChangeLog {
             .is_ok()
     }
 
+    /// Keeps later fills from serving the views before `sequence`. Returns whether there can be entries.
+    pub fn record_sequence(&self, sequence: SequenceNumber) -> bool {
+        let is_tracked = !self.try_skip_writes(sequence);
+        if is_tracked {
+            self.state.fetch_max(sequence.0 | IS_TRACKED, AcqRel);
+        }
+        is_tracked
+    }
+
     /// Appends `change`, and discards the oldest ones while all retained changes exceed `budget_bytes`.
     pub fn add_change(
         &self,
@@ -125,19 +118,15 @@ impl ChangeLog {
         sequence: SequenceNumber,
         budget_bytes: u64,
     ) {
-        if self.try_skip_writes(sequence) {
+        if !self.record_sequence(sequence) {
             return;
         }
-        self.state.fetch_max(sequence.0 | IS_TRACKED, AcqRel);
-        let changes = &mut *self.changes.write();
-        let retained = &mut changes.retained;
-        retained.retain(|(_, older)| !change.change.includes_change(&older.change));
-        retained.push_back((self.change_count.fetch_add(1, Release) + 1, change.clone()));
-        while (retained.len() > MAX_CHANGE_COUNT || change.total_bytes.load(Relaxed) > budget_bytes)
-            && let Some((number, _)) = retained.pop_front()
-        {
-            changes.discarded_number = number;
-        }
+        let mut changes = self.changes.write();
+        changes.push_back(change.clone());
+        self.change_count.fetch_add(1, Release);
+        while (changes.len() > MAX_CHANGE_COUNT || change.total_bytes.load(Relaxed) > budget_bytes)
+            && changes.pop_front().is_some()
+        {}
     }
 
     /// Returns whether no change has affected `entry`, which has `key`.
@@ -150,11 +139,10 @@ impl ChangeLog {
     fn check_new_changes(&self, key: &EntryKey<'_>, entry: &CacheEntry) -> bool {
         let changes = self.changes.read();
         let change_count = self.change_count.load(Relaxed);
-        let checked_count = entry.get_checked_change_count();
-        let mut unchecked =
-            (changes.retained.iter().rev()).take_while(|(number, _)| *number > checked_count);
-        let is_valid = checked_count >= changes.discarded_number
-            && !unchecked.any(|(_, retained)| retained.change.may_affect(key, entry));
+        let unchecked_count = (change_count - entry.get_checked_change_count()) as usize;
+        let mut unchecked = changes.iter().rev().take(unchecked_count);
+        let is_valid = unchecked_count <= changes.len()
+            && !unchecked.any(|retained| retained.change.may_affect(key));
         if is_valid {
             (entry.get_header().checked_change_count).store(change_count, Relaxed);
         }

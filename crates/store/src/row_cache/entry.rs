@@ -1,7 +1,10 @@
 //! One entry of the cache: a row, or the first rows of a key prefix in one direction.
 //!
 //! Its bytes are its name, which is the key or the prefix, and its rows in scan order. Each row is a
-//! version, the lengths of its key suffix and its value, and those two.
+//! version, the lengths of its key suffix and its value, and those two. A prefix has its
+//! [tail expiry LSN](CacheEntry::get_tail_expiry_lsn) after its name.
+//!
+//! An expiry changes no entry. Each reader omits the rows that have expired in its view.
 
 use std::cmp::Ordering;
 use std::ops::Range;
@@ -19,12 +22,25 @@ use crate::{SequenceNumber, TableId};
 const MAX_ENTRY_BYTES: usize = 16 << 10;
 const TYPICAL_ENTRY_BYTES: usize = 2048;
 const ROW_HEADER_BYTES: usize = 12;
+/// The tail expiry LSN of an entry whose scan has stopped at its limit.
+const UNKNOWN_TAIL: u64 = u64::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EntryKind {
     Row,
     ForwardPrefix,
     ReversePrefix,
+}
+
+impl EntryKind {
+    /// Returns the length of the tail expiry LSN in an entry.
+    #[inline]
+    fn get_tail_length(self) -> usize {
+        match self {
+            Self::Row => 0,
+            _ => size_of::<u64>(),
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -61,8 +77,6 @@ pub struct Header {
     /// The limit of the scan that has filled the entry. Writes do not extend it beyond that.
     row_limit: u16,
     kind: EntryKind,
-    /// Whether no row follows the last one. Otherwise the entry says nothing about the keys after it.
-    is_complete: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -116,16 +130,34 @@ impl CacheEntry {
         (header.table, header.kind) == (key.table, key.kind) && self.get_name() == key.name
     }
 
-    /// Returns whether the entry has all rows of a scan with `limit`.
+    /// Returns the number of rows that a scan with `limit` finds in a view with `expiry_lsn`, or `None`
+    /// if the entry may lack some of them.
     #[inline]
-    pub fn covers_limit(&self, limit: usize) -> bool {
-        let header = self.get_header();
-        header.is_complete || limit <= header.row_count.into()
+    pub fn count_rows(&self, limit: usize, expiry_lsn: u64) -> Option<usize> {
+        let row_count = match expiry_lsn {
+            0 => self.get_header().row_count.into(),
+            _ => self.iter_live_rows(expiry_lsn).count(),
+        };
+        (row_count >= limit || self.get_tail_expiry_lsn() <= expiry_lsn)
+            .then_some(row_count.min(limit))
+    }
+
+    /// Returns an expiry LSN from which on no row follows the last one. It is 0 if there is none.
+    #[inline]
+    fn get_tail_expiry_lsn(&self) -> u64 {
+        let bytes = &self.0.get_bytes()[self.get_name().len()..self.get_rows_offset()];
+        bytes.try_into().map_or(0, u64::from_ne_bytes)
     }
 
     #[inline]
-    pub fn get_row_count(&self) -> usize {
-        self.get_header().row_count.into()
+    fn get_rows_offset(&self) -> usize {
+        let header = self.get_header();
+        usize::from(header.name_length) + header.kind.get_tail_length()
+    }
+
+    #[inline]
+    pub fn iter_live_rows(&self, expiry_lsn: u64) -> impl Iterator<Item = CachedRow<'_>> {
+        (self.iter_rows()).filter(move |row| row.version >= expiry_lsn)
     }
 
     pub fn get_row_limit(&self) -> u16 {
@@ -148,7 +180,7 @@ impl CacheEntry {
 
     #[inline]
     pub fn iter_rows(&self) -> impl Iterator<Item = CachedRow<'_>> {
-        let mut bytes = &self.0.get_bytes()[self.get_header().name_length.into()..];
+        let mut bytes = &self.0.get_bytes()[self.get_rows_offset()..];
         std::iter::from_fn(move || {
             let (version, rest) = bytes.split_first_chunk()?;
             let (suffix_length, rest) = rest.split_first_chunk()?;
@@ -165,26 +197,36 @@ impl CacheEntry {
         })
     }
 
-    /// Applies `write`, whose key must start with the name. Returns `false` if the entry has become
-    /// too long, and must be removed. `folded` is only a buffer.
+    /// Applies `write`, whose key must start with the name, to a table with `expiry_lsn`. Returns `false`
+    /// if the entry must be removed. `folded` is only a buffer.
     #[must_use]
     pub fn apply_write(
         &mut self,
         write: &Entry<'_>,
+        expiry_lsn: u64,
         operator: &dyn MergeOperator,
         folded: &mut FoldedEntry,
     ) -> bool {
         let mut header = self.copy_header();
         let suffix = &write.key[header.name_length.into()..];
         let (start, next_row) = self.find_position(suffix);
-        if next_row.is_none() && !header.is_complete {
-            return true;
+        let mut tail_expiry_lsn = self.get_tail_expiry_lsn();
+        if next_row.is_none() && tail_expiry_lsn > expiry_lsn {
+            return tail_expiry_lsn > write.version
+                || self.replace_contents(
+                    header,
+                    write.version.saturating_add(1),
+                    start,
+                    None,
+                    start..start,
+                );
         }
         let old_row = next_row.filter(|row| row.suffix == suffix);
         let (mut version, mut value) = (write.version, write.value);
         if value.is_operand() {
             folded.reset(version, value);
             match old_row {
+                Some(row) if row.version < expiry_lsn => return false,
                 Some(row) => folded.add_older(operator, row.version, Some(row.value).into()),
                 None => folded.finish(operator),
             }
@@ -195,18 +237,21 @@ impl CacheEntry {
             version,
             value,
         });
-        let mut tail = start + old_row.map_or(0, |row| row.get_length())..self.0.get_bytes().len();
+        let mut rest = start + old_row.map_or(0, |row| row.get_length())..self.0.get_bytes().len();
         header.min_sequence = header.min_sequence.max(write.sequence_number);
         header.row_count += u16::from(new_row.is_some());
         header.row_count -= u16::from(old_row.is_some());
         if header.row_count > header.row_limit {
-            (header.row_count, header.is_complete) = (header.row_limit, false);
-            match self.iter_rows().last().filter(|_| !tail.is_empty()) {
-                Some(last_row) => tail.end -= last_row.get_length(),
+            header.row_count = header.row_limit;
+            let last_row = self.iter_rows().last().filter(|_| !rest.is_empty());
+            match last_row {
+                Some(last_row) => rest.end -= last_row.get_length(),
                 None => new_row = None,
             }
+            let last_version = last_row.map_or(version, |row| row.version);
+            tail_expiry_lsn = tail_expiry_lsn.max(last_version.saturating_add(1));
         }
-        self.replace_contents(header, start, new_row, tail)
+        self.replace_contents(header, tail_expiry_lsn, start, new_row, rest)
     }
 
     #[inline]
@@ -236,7 +281,7 @@ impl CacheEntry {
             EntryKind::ReversePrefix => Ordering::Greater,
             _ => Ordering::Less,
         };
-        let mut offset = self.get_name().len();
+        let mut offset = self.get_rows_offset();
         for row in self.iter_rows() {
             if row.suffix.cmp(suffix) != preceding_order {
                 return (offset, Some(row));
@@ -246,17 +291,18 @@ impl CacheEntry {
         (offset, None)
     }
 
-    /// Keeps the bytes before `start`, and lets `row` and the bytes in `tail` follow them. Reuses the
+    /// Keeps the rows before `start`, and lets `row` and the bytes in `rest` follow them. Reuses the
     /// slot if it has the right length and no reader. Returns `false` if the result is too long.
     fn replace_contents(
         &mut self,
         header: Header,
+        tail_expiry_lsn: u64,
         start: usize,
         row: Option<CachedRow<'_>>,
-        tail: Range<usize>,
+        rest: Range<usize>,
     ) -> bool {
         let row_end = start + row.map_or(0, |row| row.get_length());
-        let length = row_end + tail.len();
+        let length = row_end + rest.len();
         if length > MAX_ENTRY_BYTES {
             return false;
         }
@@ -264,11 +310,14 @@ impl CacheEntry {
             Some(row) => [&row.encode_header(), row.suffix, row.value],
             None => Default::default(),
         };
+        let (name_length, rows_offset) = (self.get_name().len(), self.get_rows_offset());
+        let tail = &tail_expiry_lsn.to_ne_bytes()[..rows_offset - name_length];
         if let Some((old_header, bytes)) = self.0.get_mut()
             && bytes.len() == length
         {
             *old_header = header;
-            bytes.copy_within(tail, row_end);
+            bytes[name_length..rows_offset].copy_from_slice(tail);
+            bytes.copy_within(rest, row_end);
             let mut offset = start;
             for part in [row_header, suffix, value] {
                 bytes[offset..][..part.len()].copy_from_slice(part);
@@ -276,7 +325,16 @@ impl CacheEntry {
             }
         } else {
             let bytes = self.0.get_bytes();
-            let parts = [&bytes[..start], row_header, suffix, value, &bytes[tail]];
+            let (name, first_rows) = (&bytes[..name_length], &bytes[rows_offset..start]);
+            let parts = [
+                name,
+                tail,
+                first_rows,
+                row_header,
+                suffix,
+                value,
+                &bytes[rest],
+            ];
             self.0 = SharedSlot::new(header, &parts);
         }
         true
@@ -286,6 +344,7 @@ impl CacheEntry {
 /// Encodes the rows of an entry.
 pub struct EntryBuilder {
     bytes: Vec<u8>,
+    name_length: usize,
     row_count: u16,
     row_limit: u16,
     is_too_long: bool,
@@ -294,10 +353,9 @@ pub struct EntryBuilder {
 impl EntryBuilder {
     /// Begins the entry of a query that returns at most `row_limit` rows.
     pub fn new(name: &[u8], row_limit: usize) -> Self {
-        let mut bytes = Vec::with_capacity(TYPICAL_ENTRY_BYTES);
-        bytes.extend_from_slice(name);
         Self {
-            bytes,
+            bytes: Vec::with_capacity(TYPICAL_ENTRY_BYTES),
+            name_length: name.len(),
             row_count: 0,
             row_limit: row_limit.try_into().unwrap_or(u16::MAX),
             is_too_long: name.len() > MAX_ENTRY_BYTES,
@@ -306,7 +364,8 @@ impl EntryBuilder {
 
     #[inline]
     pub fn add_row(&mut self, row: CachedRow<'_>) {
-        self.is_too_long |= self.bytes.len() + row.get_length() > MAX_ENTRY_BYTES;
+        self.is_too_long |=
+            self.name_length + self.bytes.len() + row.get_length() > MAX_ENTRY_BYTES;
         if !self.is_too_long {
             self.bytes.extend_from_slice(&row.encode_header());
             self.bytes.extend_from_slice(row.suffix);
@@ -334,8 +393,12 @@ impl EntryBuilder {
             row_count: self.row_count,
             row_limit: self.row_limit,
             kind: key.kind,
-            is_complete: key.kind == EntryKind::Row || self.row_count < self.row_limit,
         };
-        CacheEntry(SharedSlot::new(header, &[&self.bytes]))
+        let tail_expiry_lsn = match self.row_count < self.row_limit {
+            true => 0,
+            false => UNKNOWN_TAIL,
+        };
+        let tail = &tail_expiry_lsn.to_ne_bytes()[..key.kind.get_tail_length()];
+        CacheEntry(SharedSlot::new(header, &[key.name, tail, &self.bytes]))
     }
 }

@@ -32,7 +32,7 @@ use self::entry::{EntryKey, EntryKind};
 pub(crate) use self::key_filter::{KeyFilter, StagedFilters};
 pub use self::listing::CachedQuery;
 pub use self::reads::CachedRows;
-pub(crate) use self::reads::{Fill, Probe};
+pub(crate) use self::reads::{Fill, Probe, ReadPosition};
 use self::set_table::{SetGuard, SetTable};
 use crate::{KeyPrefix, SequenceNumber, TableId, TableOptions};
 
@@ -92,6 +92,7 @@ impl RowCache {
             id,
             key_prefix: options.key_prefix,
             is_enabled: !options.expires,
+            expiry_lsn: AtomicU64::new(0),
             row_changes: ChangeLog::default(),
             prefix_changes: ChangeLog::default(),
         })
@@ -159,6 +160,8 @@ pub(crate) struct TableCache {
     key_prefix: KeyPrefix,
     /// `false` if the rows can disappear without a write.
     is_enabled: bool,
+    /// The last one that the writer has set since the store was opened, or 0. Only the writer uses it.
+    expiry_lsn: AtomicU64,
     row_changes: ChangeLog,
     prefix_changes: ChangeLog,
 }

@@ -14,23 +14,32 @@ use super::entry::{CacheEntry, CachedRow, EntryBuilder, EntryKey, EntryKind};
 use crate::{ScanOptions, SequenceNumber};
 
 pub(crate) enum Probe<'a> {
-    Hit(CacheEntry),
+    Hit(CachedRows),
     Miss(Fill<'a>),
     /// No entry can answer the query.
     Uncacheable,
 }
 
-/// The result of a scan that the row cache has answered.
+/// What an entry must match in the view of a reader.
+#[derive(Clone, Copy)]
+pub(crate) struct ReadPosition {
+    pub sequence: SequenceNumber,
+    /// That of the table.
+    pub expiry_lsn: u64,
+}
+
+/// The result of a query that the row cache has answered.
 pub struct CachedRows {
     entry: CacheEntry,
     row_count: usize,
+    expiry_lsn: u64,
 }
 
 impl CachedRows {
+    /// Returns the entry of a lookup, unless its row is deleted or expired.
     #[inline]
-    pub(crate) fn new(entry: CacheEntry, limit: usize) -> Self {
-        let row_count = entry.get_row_count().min(limit);
-        Self { entry, row_count }
+    pub(crate) fn into_row_entry(self) -> Option<CacheEntry> {
+        (self.row_count > 0).then_some(self.entry)
     }
 
     /// Returns the number of rows.
@@ -48,7 +57,7 @@ impl CachedRows {
         let name = self.entry.get_name();
         let mut key = SmallVec::<[u8; 128]>::from_slice(name);
         self.entry
-            .iter_rows()
+            .iter_live_rows(self.expiry_lsn)
             .take(self.row_count)
             .try_for_each(|row| {
                 key.resize(name.len() + row.suffix.len(), 0);
@@ -71,14 +80,14 @@ pub(crate) struct Fill<'a> {
 }
 
 impl TableCache {
-    /// Searches the row of `key` in the view with `sequence`, as an interleaved lookup.
+    /// Searches the row of `key` in the view at `position`, as an interleaved lookup.
     #[inline]
     pub fn find_row<'a>(
         &'a self,
         key: &'a [u8],
-        sequence: SequenceNumber,
+        position: ReadPosition,
     ) -> impl Future<Output = Probe<'a>> {
-        self.find_entry(EntryKind::Row, Some(key), 1, sequence)
+        self.find_entry(EntryKind::Row, Some(key), 1, position)
     }
 
     /// As [`Self::find_row`] for a scan. Only the scans of a whole prefix are cached.
@@ -86,7 +95,7 @@ impl TableCache {
     pub fn find_scan<'a>(
         &'a self,
         scan: ScanOptions<'a>,
-        sequence: SequenceNumber,
+        position: ReadPosition,
     ) -> impl Future<Output = Probe<'a>> {
         let prefix = self
             .key_prefix
@@ -99,7 +108,7 @@ impl TableCache {
             true => EntryKind::ReversePrefix,
             false => EntryKind::ForwardPrefix,
         };
-        self.find_entry(kind, prefix, scan.limit, sequence)
+        self.find_entry(kind, prefix, scan.limit, position)
     }
 
     async fn find_entry<'a>(
@@ -107,8 +116,9 @@ impl TableCache {
         kind: EntryKind,
         name: Option<&'a [u8]>,
         limit: usize,
-        view_sequence: SequenceNumber,
+        position: ReadPosition,
     ) -> Probe<'a> {
+        let (view_sequence, expiry_lsn) = (position.sequence, position.expiry_lsn);
         let Some(name) = name.filter(|_| self.is_enabled) else {
             return Probe::Uncacheable;
         };
@@ -147,11 +157,16 @@ impl TableCache {
                 (guard.set.old_versions.get_or_insert_default()).find_entry(&key, view_sequence)
             }
         };
-        let Some(entry) = entry.filter(|entry| entry.covers_limit(limit)) else {
+        let row_count = entry.and_then(|entry| entry.count_rows(limit, expiry_lsn));
+        let Some((entry, row_count)) = entry.zip(row_count) else {
             return create_miss(true);
         };
         self.shared.get_counters().hit_count.fetch_add(1, Relaxed);
-        Probe::Hit(entry.clone())
+        Probe::Hit(CachedRows {
+            entry: entry.clone(),
+            row_count,
+            expiry_lsn,
+        })
     }
 }
 

@@ -40,6 +40,7 @@ impl TableCache {
             return;
         }
         let (sets, mut folded) = (&self.shared.sets, FoldedEntry::default());
+        let expiry_lsn = self.expiry_lsn.load(Relaxed);
         let first_sequence = writes[0].sequence_number;
         let published_sequence = SequenceNumber(self.shared.published_sequence.load(Relaxed));
         for batch in writes.chunks(BATCH_LENGTH) {
@@ -65,7 +66,7 @@ impl TableCache {
                     if let Some(way) = self.find_valid_way(&mut guard, &EntryKey { kind, ..key }) {
                         guard.keep_old_version(way, first_sequence);
                         guard.update_entry(way, |entry| {
-                            entry.apply_write(write, self.shared.operator, &mut folded)
+                            entry.apply_write(write, expiry_lsn, self.shared.operator, &mut folded)
                         });
                     }
                 }
@@ -90,9 +91,11 @@ impl TableCache {
         }
     }
 
-    /// Invalidates the entries that have a row with a version below `expiry_lsn`.
+    /// Later fills lack the rows with a version below `expiry_lsn`, which older views still have.
     pub fn expire_rows(&self, expiry_lsn: u64, sequence: SequenceNumber) {
-        self.add_table_change(BulkChange::Expiry { expiry_lsn }, sequence);
+        self.expiry_lsn.store(expiry_lsn, Relaxed);
+        self.row_changes.record_sequence(sequence);
+        self.prefix_changes.record_sequence(sequence);
     }
 
     /// Invalidates the entries that `filter` admits.

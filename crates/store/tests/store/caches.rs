@@ -265,11 +265,27 @@ fn unused_entries_survive_any_number_of_expiries_that_spare_their_rows() {
     }
     assert_eq!(read_events(&fixture, 0..100, IoMode::Blocking), 200);
 
-    // The prefixes lose a row, and no later expiry may hide that.
+    // The prefixes lose rows, and do not know whether others follow.
     let last_write_lsn = fixture.model[&TABLE][&b"00000"[..]].0;
     for expiry_lsn in [last_write_lsn - 1, last_write_lsn] {
         fixture.expire_rows(TABLE, expiry_lsn);
         fixture.publish();
     }
     assert_eq!(read_events(&fixture, 0..100, IoMode::Blocking), 100);
+}
+
+#[test]
+fn prefixes_stay_cached_while_their_oldest_rows_expire() {
+    let mut fixture = create_cold_store();
+    // Two events are left, so the first scans find the ends of their prefixes.
+    fixture.expire_rows(TABLE, fixture.model[&TABLE][&b"00000"[..]].0 - 1);
+    fixture.publish();
+    read_events(&fixture, 0..100, IoMode::Blocking);
+    for event_count in [4, 1, 2, 5, 3] {
+        (0..event_count).for_each(|_| write_events(&mut fixture, 0..100));
+        assert_eq!(read_events(&fixture, 0..100, IoMode::CacheOnly), 200);
+        fixture.expire_rows(TABLE, fixture.lsn);
+        fixture.publish();
+        assert_eq!(read_events(&fixture, 0..100, IoMode::CacheOnly), 200);
+    }
 }
