@@ -1,7 +1,8 @@
 //! Clients that stall, and what they leave open.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use waybill_faultfs::generate_filler;
@@ -174,45 +175,53 @@ fn long_read_ends_with_its_client_or_when_it_keeps_others_waiting() {
     });
 }
 
-/// Pipelines `read_count` reads of the absent row `a` on a new connection. Returns the replies.
-fn pipeline_reads(address: &str, read_count: usize) -> String {
-    let mut requests = encode_commands(&["READ GET t a"]).repeat(read_count);
-    requests.extend(encode_commands(&["QUIT"]));
-    let stream = TcpStream::connect(address).unwrap();
+/// Pipelines reads of the absent row `a` on a new connection until `has_refusal` is set or the time
+/// is up. Checks that each read is answered or refused, and sets `has_refusal` in the second case.
+fn pipeline_reads(address: &str, has_refusal: &AtomicBool) {
+    const BATCH_LENGTH: usize = 1000;
+    // The lookups make a read cost the node much more than the client.
+    const QUERY_COUNT: usize = 16;
+    let read = format!("READ{}", " GET t a".repeat(QUERY_COUNT));
+    let batch = encode_commands(&[&read]).repeat(BATCH_LENGTH);
+    let (stream, deadline) = (
+        TcpStream::connect(address).unwrap(),
+        Instant::now() + TIMEOUT,
+    );
     stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     std::thread::scope(|scope| {
-        scope.spawn(|| (&stream).write_all(&requests).unwrap());
-        std::io::read_to_string(&stream).unwrap()
+        let writer = scope.spawn(|| {
+            let mut query_count = 0;
+            while !has_refusal.load(Relaxed) && Instant::now() < deadline {
+                (&stream).write_all(&batch).unwrap();
+                query_count += BATCH_LENGTH * QUERY_COUNT;
+            }
+            (&stream).write_all(&encode_commands(&["QUIT"])).unwrap();
+            query_count
+        });
+        let mut query_count = 0;
+        for line in BufReader::new(&stream).lines().map(Result::unwrap) {
+            if line.starts_with("-TRYAGAIN the cores") {
+                has_refusal.store(true, Relaxed);
+                query_count += QUERY_COUNT;
+            }
+            query_count += usize::from(line == "$-1");
+        }
+        assert_eq!(query_count, writer.join().unwrap());
     })
 }
 
+/// The overload lasts until a read is refused, because a node whose clients wait for a core is not
+/// saturated. The tests of `ReadBacklog` check after what time that happens.
 #[test]
 fn reads_that_saturate_the_cores_are_refused() {
-    /// Twice the duration of an overload of the disk after which cold reads are refused.
-    const MIN_OVERLOAD_DURATION: Duration = Duration::from_secs(1);
     let primary = Node::create_primary("");
-    let address = &primary.address;
-    // The load doubles until it is an overload, whatever the speed of the machine.
-    let mut read_count = 1000;
-    loop {
-        let start_time = Instant::now();
-        let replies = std::thread::scope(|scope| {
-            let threads = [(); 8].map(|()| scope.spawn(|| pipeline_reads(address, read_count)));
-            threads.map(|thread| thread.join().unwrap())
-        });
-        let duration = start_time.elapsed();
-        if replies.iter().any(|text| text.contains("-TRYAGAIN")) {
-            return;
+    let (address, has_refusal) = (&primary.address, AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| pipeline_reads(address, &has_refusal));
         }
-        for text in replies {
-            assert_eq!(text.matches("$-1\r\n").count(), read_count);
-        }
-        assert!(
-            duration < MIN_OVERLOAD_DURATION,
-            "no excess read is refused, although the queue took {duration:?}"
-        );
-        read_count *= 2;
-    }
+    });
+    assert!(has_refusal.into_inner(), "no excess read is refused");
 }
 
 #[test]
