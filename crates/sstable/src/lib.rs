@@ -41,6 +41,7 @@ mod writer;
 use serde::{Deserialize, Serialize};
 use waybill_vfs::StorageError;
 
+pub use crate::block::get_common_length;
 pub use builder::SstableBuilder;
 pub use cache::{BlockCache, DEFAULT_DESCRIPTOR_LIMIT};
 pub use compression::{Codes, SymbolTable};

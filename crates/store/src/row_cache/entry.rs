@@ -1,13 +1,12 @@
 //! One entry of the cache: a row, or the first rows of a key prefix in one direction.
 //!
-//! Its bytes are its name, which is the key or the prefix, and its rows in scan order. Each row is a
-//! version, the lengths of its key suffix and its value, and those two. A prefix has its
-//! [tail expiry LSN](CacheEntry::get_tail_expiry_lsn) after its name.
+//! Its bytes are its name, which is the key or the prefix, and its [rows](super::rows) in scan order.
+//! A prefix has its [tail expiry LSN](CacheEntry::get_tail_expiry_lsn) after its name.
 //!
 //! An expiry changes no entry. Each reader omits the rows that have expired in its view.
 
 use std::cmp::Ordering;
-use std::ops::Range;
+use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use waybill_entry::{FoldedEntry, MergeOperator};
@@ -15,13 +14,11 @@ use waybill_memtable::Entry;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::heap::{Evacuation, get_slot_bytes};
+use super::rows::{self, EncodedRow, MAX_ENTRY_BYTES, RowEncoder};
 use super::shared_slot::SharedSlot;
 use crate::{SequenceNumber, TableId};
 
-/// A write copies its entry, so longer ones are not cached.
-const MAX_ENTRY_BYTES: usize = 16 << 10;
 const TYPICAL_ENTRY_BYTES: usize = 2048;
-const ROW_HEADER_BYTES: usize = 12;
 /// The tail expiry LSN of an entry whose scan has stopped at its limit.
 const UNKNOWN_TAIL: u64 = u64::MAX;
 
@@ -79,31 +76,6 @@ pub struct Header {
     kind: EntryKind,
 }
 
-#[derive(Clone, Copy)]
-pub struct CachedRow<'a> {
-    /// The key without the name of the entry.
-    pub suffix: &'a [u8],
-    pub version: u64,
-    pub value: &'a [u8],
-}
-
-impl CachedRow<'_> {
-    #[inline]
-    fn get_length(&self) -> usize {
-        ROW_HEADER_BYTES + self.suffix.len() + self.value.len()
-    }
-
-    /// The row must be shorter than [`MAX_ENTRY_BYTES`].
-    #[inline]
-    fn encode_header(&self) -> [u8; ROW_HEADER_BYTES] {
-        let mut header = [0; ROW_HEADER_BYTES];
-        header[..8].copy_from_slice(&self.version.to_ne_bytes());
-        header[8..10].copy_from_slice(&(self.suffix.len() as u16).to_ne_bytes());
-        header[10..].copy_from_slice(&(self.value.len() as u16).to_ne_bytes());
-        header
-    }
-}
-
 /// Readers clone it, so that they hold no lock while they use its rows.
 #[derive(Clone)]
 pub struct CacheEntry(SharedSlot<Header>);
@@ -136,7 +108,7 @@ impl CacheEntry {
     pub fn count_rows(&self, limit: usize, expiry_lsn: u64) -> Option<usize> {
         let row_count = match expiry_lsn {
             0 => self.get_header().row_count.into(),
-            _ => self.iter_live_rows(expiry_lsn).count(),
+            _ => (self.iter_rows().filter(|row| row.version >= expiry_lsn)).count(),
         };
         (row_count >= limit || self.get_tail_expiry_lsn() <= expiry_lsn)
             .then_some(row_count.min(limit))
@@ -153,11 +125,6 @@ impl CacheEntry {
     fn get_rows_offset(&self) -> usize {
         let header = self.get_header();
         usize::from(header.name_length) + header.kind.get_tail_length()
-    }
-
-    #[inline]
-    pub fn iter_live_rows(&self, expiry_lsn: u64) -> impl Iterator<Item = CachedRow<'_>> {
-        (self.iter_rows()).filter(move |row| row.version >= expiry_lsn)
     }
 
     pub fn get_row_limit(&self) -> u16 {
@@ -179,79 +146,61 @@ impl CacheEntry {
     }
 
     #[inline]
-    pub fn iter_rows(&self) -> impl Iterator<Item = CachedRow<'_>> {
-        let mut bytes = &self.0.get_bytes()[self.get_rows_offset()..];
-        std::iter::from_fn(move || {
-            let (version, rest) = bytes.split_first_chunk()?;
-            let (suffix_length, rest) = rest.split_first_chunk()?;
-            let (value_length, rest) = rest.split_first_chunk()?;
-            let (suffix, rest) = rest.split_at(u16::from_ne_bytes(*suffix_length).into());
-            let value;
-            (value, bytes) = rest.split_at(u16::from_ne_bytes(*value_length).into());
-            let version = u64::from_ne_bytes(*version);
-            Some(CachedRow {
-                suffix,
-                version,
-                value,
-            })
-        })
+    pub fn iter_rows(&self) -> impl Iterator<Item = EncodedRow<'_>> {
+        rows::iter_rows(&self.0.get_bytes()[self.get_rows_offset()..])
     }
 
-    /// Applies `write`, whose key must start with the name, to a table with `expiry_lsn`. Returns `false`
-    /// if the entry must be removed. `folded` is only a buffer.
+    /// Calls `visit` with the key, version and value of each row until it returns `Break`.
+    #[inline]
+    pub fn visit_rows<B>(
+        &self,
+        visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<B>,
+    ) -> ControlFlow<B> {
+        let bytes = &self.0.get_bytes()[self.get_rows_offset()..];
+        rows::visit_rows(self.get_name(), bytes, visit)
+    }
+
+    /// Applies `write`, whose key must start with the name, and drops the expired rows. Returns `false`
+    /// if the entry must be removed.
     #[must_use]
-    pub fn apply_write(
-        &mut self,
-        write: &Entry<'_>,
-        expiry_lsn: u64,
-        operator: &dyn MergeOperator,
-        folded: &mut FoldedEntry,
-    ) -> bool {
+    pub fn apply_write(&mut self, write: &Entry<'_>, editor: &mut EntryEditor) -> bool {
         let mut header = self.copy_header();
-        let suffix = &write.key[header.name_length.into()..];
-        let (start, next_row) = self.find_position(suffix);
-        let mut tail_expiry_lsn = self.get_tail_expiry_lsn();
-        if next_row.is_none() && tail_expiry_lsn > expiry_lsn {
-            return tail_expiry_lsn > write.version
-                || self.replace_contents(
-                    header,
-                    write.version.saturating_add(1),
-                    start,
-                    None,
-                    start..start,
-                );
-        }
-        let old_row = next_row.filter(|row| row.suffix == suffix);
-        let (mut version, mut value) = (write.version, write.value);
-        if value.is_operand() {
-            folded.reset(version, value);
-            match old_row {
-                Some(row) if row.version < expiry_lsn => return false,
-                Some(row) => folded.add_older(operator, row.version, Some(row.value).into()),
-                None => folded.finish(operator),
+        let preceding_order = match header.kind {
+            EntryKind::ReversePrefix => Ordering::Greater,
+            _ => Ordering::Less,
+        };
+        let tail_expiry_lsn = self.get_tail_expiry_lsn();
+        (editor.builder).restart(header.name_length.into(), header.row_limit, tail_expiry_lsn);
+        let mut is_applied = false;
+        let flow = self.visit_rows(|key, version, value| {
+            if !is_applied && key.cmp(write.key) != preceding_order {
+                is_applied = true;
+                if key == write.key {
+                    return editor.add_write(write, Some((version, value)));
+                }
+                editor.add_write(write, None)?;
             }
-            (version, value) = (folded.get_version(), folded.get_value());
-        }
-        let mut new_row = value.into_bytes().map(|value| CachedRow {
-            suffix,
-            version,
-            value,
+            if version >= editor.expiry_lsn {
+                editor.builder.add_row(key, version, value);
+            }
+            ControlFlow::Continue(())
         });
-        let mut rest = start + old_row.map_or(0, |row| row.get_length())..self.0.get_bytes().len();
-        header.min_sequence = header.min_sequence.max(write.sequence_number);
-        header.row_count += u16::from(new_row.is_some());
-        header.row_count -= u16::from(old_row.is_some());
-        if header.row_count > header.row_limit {
-            header.row_count = header.row_limit;
-            let last_row = self.iter_rows().last().filter(|_| !rest.is_empty());
-            match last_row {
-                Some(last_row) => rest.end -= last_row.get_length(),
-                None => new_row = None,
-            }
-            let last_version = last_row.map_or(version, |row| row.version);
-            tail_expiry_lsn = tail_expiry_lsn.max(last_version.saturating_add(1));
+        match is_applied {
+            true => {}
+            false if tail_expiry_lsn <= editor.expiry_lsn => _ = editor.add_write(write, None),
+            false if tail_expiry_lsn > write.version => return true,
+            false => editor.builder.add_tail_row(write.version),
         }
-        self.replace_contents(header, tail_expiry_lsn, start, new_row, rest)
+        let builder = &editor.builder;
+        if flow.is_break() || builder.is_too_long {
+            return false;
+        }
+        header.min_sequence = header.min_sequence.max(write.sequence_number);
+        header.row_count = builder.row_count;
+        let tail = &builder.tail_expiry_lsn.to_ne_bytes()[..header.kind.get_tail_length()];
+        let name_length = header.name_length.into();
+        (self.0).replace_end(header, name_length, [tail, &builder.rows.bytes]);
+        true
     }
 
     #[inline]
@@ -274,104 +223,93 @@ impl CacheEntry {
             ..*self.get_header()
         }
     }
+}
 
-    /// Returns the offset at which a row with `suffix` belongs, and the row that is there.
-    fn find_position(&self, suffix: &[u8]) -> (usize, Option<CachedRow<'_>>) {
-        let preceding_order = match self.get_header().kind {
-            EntryKind::ReversePrefix => Ordering::Greater,
-            _ => Ordering::Less,
-        };
-        let mut offset = self.get_rows_offset();
-        for row in self.iter_rows() {
-            if row.suffix.cmp(suffix) != preceding_order {
-                return (offset, Some(row));
-            }
-            offset += row.get_length();
+/// What the writes to the entries of one table share.
+pub struct EntryEditor {
+    operator: &'static dyn MergeOperator,
+    expiry_lsn: u64,
+    /// These two are only buffers.
+    builder: EntryBuilder,
+    folded: FoldedEntry,
+}
+
+impl EntryEditor {
+    pub fn new(operator: &'static dyn MergeOperator, expiry_lsn: u64) -> Self {
+        Self {
+            operator,
+            expiry_lsn,
+            builder: EntryBuilder::default(),
+            folded: FoldedEntry::default(),
         }
-        (offset, None)
     }
 
-    /// Keeps the rows before `start`, and lets `row` and the bytes in `rest` follow them. Reuses the
-    /// slot if it has the right length and no reader. Returns `false` if the result is too long.
-    fn replace_contents(
-        &mut self,
-        header: Header,
-        tail_expiry_lsn: u64,
-        start: usize,
-        row: Option<CachedRow<'_>>,
-        rest: Range<usize>,
-    ) -> bool {
-        let row_end = start + row.map_or(0, |row| row.get_length());
-        let length = row_end + rest.len();
-        if length > MAX_ENTRY_BYTES {
-            return false;
-        }
-        let [row_header, suffix, value]: [&[u8]; 3] = match row {
-            Some(row) => [&row.encode_header(), row.suffix, row.value],
-            None => Default::default(),
-        };
-        let (name_length, rows_offset) = (self.get_name().len(), self.get_rows_offset());
-        let tail = &tail_expiry_lsn.to_ne_bytes()[..rows_offset - name_length];
-        if let Some((old_header, bytes)) = self.0.get_mut()
-            && bytes.len() == length
-        {
-            *old_header = header;
-            bytes[name_length..rows_offset].copy_from_slice(tail);
-            bytes.copy_within(rest, row_end);
-            let mut offset = start;
-            for part in [row_header, suffix, value] {
-                bytes[offset..][..part.len()].copy_from_slice(part);
-                offset += part.len();
+    /// Adds the result of `write` on `old_row`, which is a version and a value. Returns `Break` if only the
+    /// layers can tell that result.
+    #[inline]
+    fn add_write(&mut self, write: &Entry<'_>, old_row: Option<(u64, &[u8])>) -> ControlFlow<()> {
+        let (mut version, mut value) = (write.version, write.value);
+        if value.is_operand() {
+            let Self {
+                operator, folded, ..
+            } = self;
+            folded.reset(version, value);
+            match old_row {
+                Some((version, _)) if version < self.expiry_lsn => return ControlFlow::Break(()),
+                Some((version, value)) => folded.add_older(*operator, version, Some(value).into()),
+                None => folded.finish(*operator),
             }
-        } else {
-            let bytes = self.0.get_bytes();
-            let (name, first_rows) = (&bytes[..name_length], &bytes[rows_offset..start]);
-            let parts = [
-                name,
-                tail,
-                first_rows,
-                row_header,
-                suffix,
-                value,
-                &bytes[rest],
-            ];
-            self.0 = SharedSlot::new(header, &parts);
+            (version, value) = (folded.get_version(), folded.get_value());
         }
-        true
+        if let Some(value) = value.into_bytes() {
+            self.builder.add_row(write.key, version, value);
+        }
+        ControlFlow::Continue(())
     }
 }
 
-/// Encodes the rows of an entry.
+/// Collects the rows of an entry.
+#[derive(Default)]
 pub struct EntryBuilder {
-    bytes: Vec<u8>,
+    rows: RowEncoder,
     name_length: usize,
     row_count: u16,
     row_limit: u16,
+    tail_expiry_lsn: u64,
     is_too_long: bool,
 }
 
 impl EntryBuilder {
     /// Begins the entry of a query that returns at most `row_limit` rows.
     pub fn new(name: &[u8], row_limit: usize) -> Self {
-        Self {
-            bytes: Vec::with_capacity(TYPICAL_ENTRY_BYTES),
-            name_length: name.len(),
-            row_count: 0,
-            row_limit: row_limit.try_into().unwrap_or(u16::MAX),
-            is_too_long: name.len() > MAX_ENTRY_BYTES,
+        let mut builder = Self::default();
+        builder.restart(name.len(), row_limit.try_into().unwrap_or(u16::MAX), 0);
+        builder
+    }
+
+    fn restart(&mut self, name_length: usize, row_limit: u16, tail_expiry_lsn: u64) {
+        self.rows.clear();
+        self.rows.bytes.reserve(TYPICAL_ENTRY_BYTES);
+        (self.name_length, self.is_too_long) = (name_length, name_length > MAX_ENTRY_BYTES);
+        (self.row_count, self.row_limit, self.tail_expiry_lsn) = (0, row_limit, tail_expiry_lsn);
+    }
+
+    /// `key` must start with the name.
+    #[inline]
+    pub fn add_row(&mut self, key: &[u8], version: u64, value: &[u8]) {
+        if self.row_count == self.row_limit {
+            return self.add_tail_row(version);
+        }
+        self.is_too_long |= self.rows.bytes.len() + key.len() + value.len() >= MAX_ENTRY_BYTES;
+        if !self.is_too_long {
+            (self.rows).add_row(&key[self.name_length..], version, value);
+            self.row_count += 1;
         }
     }
 
-    #[inline]
-    pub fn add_row(&mut self, row: CachedRow<'_>) {
-        self.is_too_long |=
-            self.name_length + self.bytes.len() + row.get_length() > MAX_ENTRY_BYTES;
-        if !self.is_too_long {
-            self.bytes.extend_from_slice(&row.encode_header());
-            self.bytes.extend_from_slice(row.suffix);
-            self.bytes.extend_from_slice(row.value);
-            self.row_count += 1;
-        }
+    /// Records that a row with `version` may follow the last one.
+    fn add_tail_row(&mut self, version: u64) {
+        self.tail_expiry_lsn = self.tail_expiry_lsn.max(version.saturating_add(1));
     }
 
     pub fn is_too_long(&self) -> bool {
@@ -399,6 +337,6 @@ impl EntryBuilder {
             false => UNKNOWN_TAIL,
         };
         let tail = &tail_expiry_lsn.to_ne_bytes()[..key.kind.get_tail_length()];
-        CacheEntry(SharedSlot::new(header, &[key.name, tail, &self.bytes]))
+        CacheEntry(SharedSlot::new(header, &[key.name, tail, &self.rows.bytes]))
     }
 }

@@ -14,6 +14,7 @@ mod key_filter;
 mod listing;
 mod old_versions;
 mod reads;
+mod rows;
 mod set;
 mod set_table;
 mod shared_slot;

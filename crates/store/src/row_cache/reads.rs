@@ -6,11 +6,10 @@
 use std::ops::ControlFlow;
 use std::sync::atomic::Ordering::Relaxed;
 
-use smallvec::SmallVec;
 use waybill_prefetch::interleave::yield_after_prefetch;
 
 use super::TableCache;
-use super::entry::{CacheEntry, CachedRow, EntryBuilder, EntryKey, EntryKind};
+use super::entry::{CacheEntry, EntryBuilder, EntryKey, EntryKind};
 use crate::{ScanOptions, SequenceNumber};
 
 pub(crate) enum Probe<'a> {
@@ -54,16 +53,14 @@ impl CachedRows {
         &self,
         mut visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<B>,
     ) -> ControlFlow<B> {
-        let name = self.entry.get_name();
-        let mut key = SmallVec::<[u8; 128]>::from_slice(name);
-        self.entry
-            .iter_live_rows(self.expiry_lsn)
-            .take(self.row_count)
-            .try_for_each(|row| {
-                key.resize(name.len() + row.suffix.len(), 0);
-                key[name.len()..].copy_from_slice(row.suffix);
-                visit(&key, row.version, row.value)
-            })
+        let mut remaining_count = self.row_count;
+        self.entry.visit_rows(|key, version, value| {
+            if version < self.expiry_lsn || remaining_count == 0 {
+                return ControlFlow::Continue(());
+            }
+            remaining_count -= 1;
+            visit(key, version, value)
+        })
     }
 }
 
@@ -76,7 +73,7 @@ pub(crate) struct Fill<'a> {
     /// Whether the set has had or has refused this entry a short time ago.
     is_repeated: bool,
     /// Created by [`Fill::begin`] if the entry is admitted.
-    builder: Option<EntryBuilder>,
+    builder: Option<Box<EntryBuilder>>,
 }
 
 impl TableCache {
@@ -174,19 +171,14 @@ impl Fill<'_> {
     /// Decides whether the entry is admitted. Must precede its rows.
     pub fn begin(&mut self) {
         if self.is_repeated || !self.cache.shared.sets.is_full() {
-            self.builder = Some(EntryBuilder::new(self.key.name, self.limit));
+            self.builder = Some(EntryBuilder::new(self.key.name, self.limit).into());
         }
     }
 
     #[inline]
     pub fn add_row(&mut self, key: &[u8], version: u64, value: &[u8]) {
         if let Some(builder) = &mut self.builder {
-            let suffix = &key[self.key.name.len()..];
-            builder.add_row(CachedRow {
-                suffix,
-                version,
-                value,
-            });
+            builder.add_row(key, version, value);
         }
     }
 

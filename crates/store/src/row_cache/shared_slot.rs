@@ -5,7 +5,7 @@ use std::slice;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
 
-use super::heap::{SLOT_ALIGNMENT, allocate_slot, free_slot};
+use super::heap::{SLOT_ALIGNMENT, allocate_slot, free_slot, get_slot_bytes};
 
 /// `length` bytes follow it.
 struct Prefix<H> {
@@ -36,13 +36,28 @@ impl<H> SharedSlot<H> {
         // SAFETY: the new slot is aligned, and has room for the prefix and all parts.
         unsafe {
             start.write(prefix);
-            let mut target = start.add(1).cast::<u8>().as_ptr();
-            for part in parts {
-                target.copy_from_nonoverlapping(part.as_ptr(), part.len());
-                target = target.add(part.len());
-            }
+            write_parts(start.add(1).cast(), parts);
         }
         Self(start)
+    }
+
+    /// Replaces the header, and the bytes from `offset` on with `parts`. Clones keep the old contents.
+    #[inline]
+    pub fn replace_end(&mut self, header: H, offset: usize, [first, second]: [&[u8]; 2]) {
+        let kept_bytes = &self.get_bytes()[..offset];
+        let length = offset + first.len() + second.len();
+        if get_slot_bytes(size_of::<Prefix<H>>() + length) != get_slot_bytes(self.get_total_bytes())
+            || self.get_prefix().reference_count.load(Acquire) > 1
+        {
+            *self = Self::new(header, &[kept_bytes, first, second]);
+            return;
+        }
+        // SAFETY: only `self` refers to the slot, whose size also is that for `length`.
+        unsafe {
+            let prefix = self.0.as_mut();
+            (prefix.header, prefix.length) = (header, length as u32);
+            write_parts(self.0.add(1).cast().add(offset), &[first, second]);
+        }
     }
 
     /// Returns the start of the slot without reading it.
@@ -65,26 +80,28 @@ impl<H> SharedSlot<H> {
     #[inline]
     pub fn get_bytes(&self) -> &[u8] {
         let length = self.get_prefix().length as usize;
-        // SAFETY: `new` has initialized these bytes, and they change only through `&mut self`.
+        // SAFETY: these bytes are initialized, and they change only through `&mut self`.
         unsafe { slice::from_raw_parts(self.0.add(1).cast().as_ptr(), length) }
-    }
-
-    /// Returns the header and the bytes if there is no clone.
-    #[inline]
-    pub fn get_mut(&mut self) -> Option<(&mut H, &mut [u8])> {
-        let length = self.get_bytes().len();
-        let is_unique = self.get_prefix().reference_count.load(Acquire) == 1;
-        // SAFETY: only `self` refers to the slot, and the two parts are disjoint.
-        is_unique.then(|| unsafe {
-            let bytes = slice::from_raw_parts_mut(self.0.add(1).cast().as_ptr(), length);
-            (&mut self.0.as_mut().header, bytes)
-        })
     }
 
     #[inline]
     fn get_prefix(&self) -> &Prefix<H> {
         // SAFETY: the slot stays allocated while a clone exists.
         unsafe { self.0.as_ref() }
+    }
+}
+
+/// # Safety
+///
+/// `target` must have room for all `parts`, and overlap none of them.
+#[inline]
+unsafe fn write_parts(mut target: NonNull<u8>, parts: &[&[u8]]) {
+    for part in parts {
+        // SAFETY: guaranteed by the caller.
+        unsafe {
+            (target.as_ptr()).copy_from_nonoverlapping(part.as_ptr(), part.len());
+            target = target.add(part.len());
+        }
     }
 }
 
@@ -102,7 +119,7 @@ impl<H> Drop for SharedSlot<H> {
     fn drop(&mut self) {
         if self.get_prefix().reference_count.fetch_sub(1, AcqRel) == 1 {
             let total_bytes = self.get_total_bytes();
-            // SAFETY: this was the last reference to the slot, which `new` allocated with that length.
+            // SAFETY: this was the last reference to the slot, whose size is that for `total_bytes`.
             unsafe {
                 self.0.drop_in_place();
                 free_slot(self.get_start(), total_bytes);
@@ -125,13 +142,19 @@ mod tests {
     }
 
     #[test]
-    fn slot_is_mutable_only_without_clones() {
+    fn slot_is_reused_only_without_clones_and_for_its_size() {
+        let _guard = crate::row_cache::heap::TEST_LOCK.lock();
         let mut slot = SharedSlot::new(7_u64, &[b"ab", b"", b"c"]);
         let clone = slot.clone();
-        assert!(slot.get_mut().is_none());
-        drop(clone);
-        slot.get_mut().unwrap().1[0] = b'x';
-        assert_eq!((*slot.get_header(), slot.get_bytes()), (7, &b"xbc"[..]));
+        slot.replace_end(8, 1, [b"x", b"y"]);
+        assert_eq!((*clone.get_header(), clone.get_bytes()), (7, &b"abc"[..]));
+        let start = slot.get_start();
+        slot.replace_end(9, 2, [b"z", b"12"]);
+        assert_eq!(slot.get_start(), start);
+        assert_eq!((*slot.get_header(), slot.get_bytes()), (9, &b"axz12"[..]));
+        slot.replace_end(9, 1, [&[b'w'; 99], b""]);
+        assert_ne!(slot.get_start(), start);
+        assert_eq!(slot.get_bytes().len(), 100);
     }
 
     #[test]

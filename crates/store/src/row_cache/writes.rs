@@ -3,12 +3,11 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrayvec::ArrayVec;
-use waybill_entry::FoldedEntry;
 use waybill_memtable::Entry;
 use waybill_prefetch::issue_deferred_prefetches;
 
 use super::change_log::{BulkChange, ChangeLog, RetainedChange};
-use super::entry::{EntryKey, EntryKind};
+use super::entry::{EntryEditor, EntryKey, EntryKind};
 use super::{KeyFilter, TableCache};
 use crate::SequenceNumber;
 
@@ -39,8 +38,8 @@ impl TableCache {
         {
             return;
         }
-        let (sets, mut folded) = (&self.shared.sets, FoldedEntry::default());
-        let expiry_lsn = self.expiry_lsn.load(Relaxed);
+        let sets = &self.shared.sets;
+        let mut editor = EntryEditor::new(self.shared.operator, self.expiry_lsn.load(Relaxed));
         let first_sequence = writes[0].sequence_number;
         let published_sequence = SequenceNumber(self.shared.published_sequence.load(Relaxed));
         for batch in writes.chunks(BATCH_LENGTH) {
@@ -65,9 +64,7 @@ impl TableCache {
                 for &kind in kinds {
                     if let Some(way) = self.find_valid_way(&mut guard, &EntryKey { kind, ..key }) {
                         guard.keep_old_version(way, first_sequence);
-                        guard.update_entry(way, |entry| {
-                            entry.apply_write(write, expiry_lsn, self.shared.operator, &mut folded)
-                        });
+                        guard.update_entry(way, |entry| entry.apply_write(write, &mut editor));
                     }
                 }
             }
