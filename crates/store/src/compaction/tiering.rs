@@ -32,6 +32,8 @@ const LONG_RUN_RATIO_FACTOR: f64 = 4.0;
 /// The size limit of a merge in a table that expires, as a divisor of the table's size. A run is
 /// removed only once its newest row has expired.
 const EXPIRING_RUN_DIVISOR: u64 = 6;
+/// The same for a merge that cold scans have paid for, because they read each of the remaining runs.
+const PAID_EXPIRING_RUN_DIVISOR: u64 = 2;
 /// A merge that nearly reaches that limit needs only this ratio, because no wider one is allowed.
 const FINAL_MERGE_RATIO: f64 = 2.5;
 
@@ -97,7 +99,7 @@ pub(crate) fn choose_fitting_merge(
     options: &StoreOptions,
     has_space: impl Fn(&Range<usize>) -> bool,
 ) -> Option<Range<usize>> {
-    let max_bytes = get_max_merge_bytes(table, options);
+    let max_bytes = get_max_merge_bytes(table, EXPIRING_RUN_DIVISOR, options);
     let is_due = |merge: &Candidate| {
         let is_final = merge.total_bytes >= max_bytes / 4 * 3 && merge.has_ratio(FINAL_MERGE_RATIO);
         merge.total_bytes <= options.file_bytes / 64
@@ -129,14 +131,14 @@ pub(crate) fn choose_paid_merge(
         // The newest of the runs must be read in any case.
         let older_runs = merge.range.start + 1..merge.range.end;
         merge.has_ratio(PAID_MERGE_RATIO)
-            && merge.total_bytes <= get_max_merge_bytes(table, options)
+            && merge.total_bytes <= get_max_merge_bytes(table, PAID_EXPIRING_RUN_DIVISOR, options)
             && merge.total_bytes <= surplus_read_bytes[older_runs].iter().sum()
     })
 }
 
-fn get_max_merge_bytes(table: TableState, options: &StoreOptions) -> u64 {
+fn get_max_merge_bytes(table: TableState, divisor: u64, options: &StoreOptions) -> u64 {
     table.expiring_bytes.map_or(u64::MAX, |bytes| {
-        (bytes / EXPIRING_RUN_DIVISOR).max(options.file_bytes / 2)
+        (bytes / divisor).max(options.file_bytes / 2)
     })
 }
 
@@ -359,5 +361,17 @@ mod tests {
         assert_eq!(choose_merge(&lengths, table, &options), None);
         table.has_too_many_runs = true;
         assert!(choose_merge(&lengths, table, &options).is_some());
+    }
+
+    #[test]
+    fn cold_scans_merge_up_to_half_of_an_expiring_table() {
+        let (lengths, options) = ([1 << 30; 6], StoreOptions::default());
+        let table = TableState {
+            expiring_bytes: Some(lengths.iter().sum()),
+            ..TableState::default()
+        };
+        assert_eq!(choose_merge(&lengths, table, &options), None);
+        let merge = choose_paid_merge(&lengths, &[2 << 30; 6], table, &options);
+        assert_eq!(merge, Some(0..3));
     }
 }
