@@ -22,6 +22,17 @@ do people. It names itself with `CLIENT SETINFO LIB-NAME` before its ready check
 **Followers.** A follower knows only the voters and its own followers, and a driver asks just one node. With five nodes, reads would have gone to two of four followers. So a follower fetches the primary's list,
 at most twice a second, and falls back on its own knowledge after 0.5 s.
 
+**Warming and remote followers.** That list first offered every follower that streamed, so drivers sent reads to one with a cold cache, and to another region 80 ms away.
+
+| Option | Verdict |
+|---|---|
+| Add `warming` to the follower's report | Needs a path through relays, and says nothing about distance |
+| Offer only the zone of the answering node | A region has several zones, and one driver would load a single follower |
+| Omit the followers with `--no-vote` | Local read followers have that option too |
+| The answering node sends `INFO` to each follower, and stops 30 ms after the first ready answer | Chosen. One rule covers distant, frozen and overloaded followers, and each region offers its own |
+
+If no follower answers as ready, the silent ones stay on offer, because a driver may reach what the node cannot. The probes run only when a driver asks, at most twice a second.
+
 **Messages.** While it has subscribers, a node compares its status every 10 ms. That needs no hook in the election, and adds at most that much to a pause.
 
 **No `SENTINEL FAILOVER`.** `waybill promote` does that, with the admin role.

@@ -3,6 +3,7 @@
 //! A driver keeps asking the first node that names a primary. So a node that may be cut off names
 //! none, and the driver moves on to the next.
 
+mod probes;
 mod replies;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use waybill_client::{Command, Connection, Connector};
 use waybill_replication::{NodeStatus, Role, State, StreamState};
 
+use self::probes::probe_followers;
 pub use self::replies::{format_switch_message, write_role, write_sentinel_reply};
 use crate::context::ServerContext;
 
@@ -23,7 +25,7 @@ use crate::context::ServerContext;
 const DEFAULT_NAME: &str = "waybill";
 /// How often a node with subscribers checks for a new primary.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// How long a follower reuses the primary's list of followers.
+/// How long a node reuses its list of followers.
 const MAX_LIST_AGE: Duration = Duration::from_millis(500);
 /// Allows for a TLS connection from a remote region, and is below the drivers' default timeouts.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -35,8 +37,8 @@ pub type Followers = BTreeMap<String, bool>;
 pub struct Sentinel {
     /// The result of [`find_primary`], as of the last [`Self::update_primary`].
     primary: watch::Sender<Option<String>>,
-    /// The primary's address and its answer, unless the last request has failed.
-    fetched_followers: watch::Sender<Option<(String, Followers)>>,
+    /// The result of [`find_primary`], and the followers that were listed and probed then.
+    fetched_followers: watch::Sender<(Option<String>, Followers)>,
     fetch_time: Mutex<Option<Instant>>,
     fetch_request: Notify,
 }
@@ -90,18 +92,20 @@ impl Sentinel {
         self.primary.subscribe()
     }
 
-    /// Returns the primary's list, or what this node knows if the primary does not answer.
+    /// Returns the primary's list, or what this node knows if the primary does not answer. Only the followers
+    /// that are ready and near this node are available in it.
     pub async fn list_followers(&self, context: &ServerContext, status: &NodeStatus) -> Followers {
-        let primary = find_primary(context, status).filter(|_| status.role == Role::Follower);
         let mut fetched = self.fetched_followers.subscribe();
         let is_recent = (self.fetch_time.lock()).is_some_and(|time| time.elapsed() < MAX_LIST_AGE);
-        if primary.is_some() && !is_recent {
+        if !is_recent {
             self.fetch_request.notify_one();
             // The sender lives as long as `self`.
             let _ = fetched.changed().await;
         }
         match &*fetched.borrow() {
-            Some((address, followers)) if primary == Some(address) => followers.clone(),
+            (primary, followers) if primary.as_deref() == find_primary(context, status) => {
+                followers.clone()
+            }
             _ => list_known_followers(context, status),
         }
     }
@@ -119,12 +123,18 @@ impl Sentinel {
         let serve_fetch_requests = async {
             loop {
                 self.fetch_request.notified().await;
-                let address = context.node.get_status().primary_address;
-                let fetch = fetch_followers(&address, get_cluster_name(context), connector);
-                let followers = timeout(FETCH_TIMEOUT, fetch).await.ok();
-                let followers = followers.and_then(Result::ok);
+                let status = context.node.get_status();
+                let primary = find_primary(context, &status);
+                let mut followers = list_known_followers(context, &status);
+                if let Some(address) = primary.filter(|_| status.role == Role::Follower) {
+                    let fetch = fetch_followers(address, get_cluster_name(context), connector);
+                    if let Ok(Ok(list)) = timeout(FETCH_TIMEOUT, fetch).await {
+                        followers = list;
+                    }
+                }
+                probe_followers(&mut followers, connector).await;
                 *self.fetch_time.lock() = Some(Instant::now());
-                (self.fetched_followers).send_replace(followers.map(|list| (address, list)));
+                (self.fetched_followers).send_replace((primary.map(str::to_owned), followers));
             }
         };
         tokio::select! {

@@ -1,5 +1,8 @@
 //! The discovery commands, in the sequences in which Redis drivers send them.
 
+use std::io::{Read, Write};
+use std::net::TcpListener;
+
 use rustix::process::Signal;
 
 use crate::failover::{start_cluster, wait_for_primary};
@@ -58,6 +61,54 @@ fn every_node_names_the_primary_and_all_followers() {
             sibling.address.split_once(':').unwrap().1
         ))
     });
+}
+
+/// Returns the address of a mock that answers the first request of each connection with `info`.
+fn serve_info(info: &'static str) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let _ = (stream.read(&mut [0; 256]))
+                .and_then(|_| write!(stream, "${}\r\n{info}\r\n", info.len()));
+        }
+    });
+    address
+}
+
+#[test]
+fn warming_and_distant_followers_are_not_offered() {
+    let primary = Node::create_primary("");
+    let start_follower = |arguments: &str| {
+        let arguments = format!("--no-vote {arguments}");
+        Node::create_follower_on(Disk::create_plain(), &primary.address, &arguments)
+    };
+    let warming_address = serve_info("state:serving\r\nwarming:1");
+    let slow_link = Proxy::start(&serve_info("state:serving\r\nwarming:0"));
+    let mut near = start_follower("");
+    let others = [&warming_address, &slow_link.address]
+        .map(|address| start_follower(&format!("--advertise {address}")));
+    let wait_until_offered = |node: &Node, expected_addresses: &[&String]| {
+        wait_until("only the expected followers are offered", || {
+            let list = node.connect().execute("SENTINEL REPLICAS waybill");
+            let offered = Vec::from_iter(list.split("[name ").filter(|it| it.contains("slave]")));
+            list.contains(&warming_address)
+                && offered.len() == expected_addresses.len()
+                && (expected_addresses.iter())
+                    .all(|address| offered.iter().any(|it| it.starts_with(*address)))
+        });
+    };
+    for node in [&primary, &others[0]] {
+        wait_until_offered(node, &[&near.address, &slow_link.address]);
+    }
+
+    slow_link.pause();
+    for node in [&primary, &others[0]] {
+        wait_until_offered(node, &[&near.address]);
+    }
+
+    near.kill();
+    wait_until_offered(&primary, &[&slow_link.address]);
 }
 
 #[test]
