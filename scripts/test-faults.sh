@@ -22,6 +22,9 @@ run_checker lagging-follower --sync-followers 0
 run_checker table-damage
 run_checker failover
 run_checker failover --indexes
+password=$(od -An -N16 -tx1 /dev/urandom | tr -d ' ')
+WAYBILL_PASSWORD=$password WAYBILL_ADMIN_PASSWORD=$password \
+    run_checker failover --users --faults destroy,switchover,isolate-primary,old-primary-disk,power-loss,empty-voter
 run_checker failover --sync-followers 0
 run_checker failover --sync-followers 2
 run_checker failover --sync-followers 2 --faults quorum-outage,slow-disks

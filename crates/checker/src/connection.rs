@@ -7,7 +7,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 
 use crate::resp::{Request, Value, format_message, read_value};
@@ -19,14 +19,24 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub struct Connection(BufReader<TcpStream>);
 
 impl Connection {
-    /// `timeout` limits each later read and write.
+    /// Authenticates with `WAYBILL_PASSWORD`, if that is set. `timeout` limits each later read and write.
     pub fn open(address: SocketAddr, timeout: Duration) -> Result<Self> {
         let stream = TcpStream::connect_timeout(&address, CONNECT_TIMEOUT)
             .with_context(|| format!("cannot connect to {address}"))?;
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(timeout))?;
         stream.set_write_timeout(Some(timeout))?;
-        Ok(Self(BufReader::new(stream)))
+        let mut connection = Self(BufReader::new(stream));
+        if let Ok(password) = std::env::var("WAYBILL_PASSWORD") {
+            connection.send_requests(&[Request::new("AUTH").add_bytes(password).encode()])?;
+            let reply = connection.receive_reply()?;
+            ensure!(
+                reply == "+OK\r\n",
+                "AUTH failed: {}",
+                format_message(&reply)
+            );
+        }
+        Ok(connection)
     }
 
     pub fn send_requests(&mut self, requests: &[Bytes]) -> Result<()> {
@@ -41,12 +51,15 @@ impl Connection {
         read_value(&mut self.0)
     }
 
+    /// Also returns an error reply.
+    pub fn request_reply(&mut self, words: &str) -> Result<Bytes> {
+        self.send_requests(&[Request::new(words).encode()])?;
+        (self.receive_reply()).with_context(|| format!("no reply to {words}"))
+    }
+
     /// Fails on an error reply.
     pub fn execute_command(&mut self, words: &str) -> Result<Bytes> {
-        self.send_requests(&[Request::new(words).encode()])?;
-        let reply = self
-            .receive_reply()
-            .with_context(|| format!("no reply to {words}"))?;
+        let reply = self.request_reply(words)?;
         if reply.starts_with(b"-") {
             bail!("{words} failed: {}", format_message(&reply));
         }

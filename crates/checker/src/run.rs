@@ -31,6 +31,11 @@ pub struct LoadArguments {
     /// Adds indexes and `FIND`s. A read may then report an LSN that no client's commit has.
     #[arg(long)]
     pub indexes: bool,
+    /// Makes named users send the scans, tracking reads and small imports, and checks grants and revocations.
+    /// Needs the admin password in WAYBILL_PASSWORD and, for local nodes, WAYBILL_ADMIN_PASSWORD. A read may
+    /// then report an LSN that no recorded commit has.
+    #[arg(long)]
+    pub users: bool,
 }
 
 fn parse_scale(text: &str) -> Result<f64> {
@@ -46,6 +51,7 @@ impl LoadArguments {
     pub fn get_options(&self) -> LoadOptions {
         LoadOptions {
             has_indexes: self.indexes,
+            has_users: self.users,
             ..LoadOptions::with_scale(self.scale, self.commit_rate, self.read_rate)
         }
     }

@@ -65,6 +65,7 @@ pub enum Command<'a> {
     },
     Digest,
     /// A command that neither changes nor reveals data.
+    CreateUser,
     Other,
 }
 
@@ -213,7 +214,7 @@ impl<'a> Command<'a> {
                 min_lsn: rest.take_min_lsn()?,
             },
             b"DB.DIGEST" => Self::Digest,
-
+            b"USER.CREATE" => Self::CreateUser,
             _ => Self::Other,
         })
     }

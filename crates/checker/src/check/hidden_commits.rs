@@ -20,6 +20,8 @@ pub struct HiddenCommits {
     /// The ends of the other windows that are not yet assigned to an LSN.
     open_window_ends: BinaryHeap<Reverse<u64>>,
     last_assigned_lsn: Option<u64>,
+    /// The client that changes users makes any number of commits, and records none.
+    has_users: bool,
 }
 
 impl HiddenCommits {
@@ -75,6 +77,7 @@ impl HiddenCommits {
             future_windows,
             open_window_ends: BinaryHeap::new(),
             last_assigned_lsn: None,
+            has_users: (entries.iter()).any(|entry| matches!(entry.command, Command::CreateUser)),
         }
     }
 
@@ -84,7 +87,7 @@ impl HiddenCommits {
         while let Some(window) = self.future_windows.pop_if(|window| *window.start() < lsn) {
             self.open_window_ends.push(Reverse(*window.end()));
         }
-        while self.last_assigned_lsn != Some(lsn) {
+        while self.last_assigned_lsn != Some(lsn) && !self.has_users {
             match self.open_window_ends.pop() {
                 Some(Reverse(end)) if lsn <= end => self.last_assigned_lsn = Some(lsn),
                 Some(_) => {}

@@ -175,7 +175,7 @@ fn check_reply_forms(entries: &[Entry], report: &mut Report) {
             (None, Command::AddImportPart { .. } | Command::AbortImport { .. }) => {
                 exchange.reply == "+OK\r\n"
             }
-            (None, Command::BeginImport | Command::Other) => true,
+            (None, Command::BeginImport | Command::CreateUser | Command::Other) => true,
             (None, _) => has_lsn,
         };
         if !is_valid {

@@ -52,7 +52,12 @@ impl<'a> Timeline<'a> {
     pub fn new(entries: &'a [Entry<'a>], commits: &[Commit<'a>]) -> Self {
         let mut replies: Vec<_> = entries
             .iter()
-            .filter(|entry| !matches!(entry.command, Command::BeginImport | Command::Other))
+            .filter(|entry| {
+                !matches!(
+                    entry.command,
+                    Command::BeginImport | Command::CreateUser | Command::Other
+                )
+            })
             .filter_map(|entry| {
                 let exchange = entry.exchange;
                 Some((exchange.received_ns, exchange.get_reported_lsn()?, entry))

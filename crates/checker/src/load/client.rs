@@ -43,6 +43,8 @@ pub struct Client<'r> {
     pub random: SmallRng,
     /// Applies from the next connection on.
     pub reply_timeout: Duration,
+    /// The secret of the named user that sends the requests.
+    pub secret: Option<String>,
     id: u32,
     target: Target,
     session: Option<Session>,
@@ -56,6 +58,7 @@ impl<'r> Client<'r> {
             recorder,
             random,
             reply_timeout: REPLY_TIMEOUT,
+            secret: None,
             id,
             target,
             session: None,
@@ -95,6 +98,9 @@ impl<'r> Client<'r> {
         }
         let mut connection =
             Connection::open(self.recorder.addresses[node], self.reply_timeout).ok()?;
+        if let Some(secret) = &self.secret {
+            connection.execute_command(&format!("AUTH {secret}")).ok()?;
+        }
         if self.id % 2 == 1 {
             connection.execute_command("HELLO 3").ok()?;
         }

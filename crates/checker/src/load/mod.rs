@@ -9,6 +9,7 @@ mod mixed;
 mod random_requests;
 mod recorder;
 mod schema;
+mod users;
 
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -45,6 +46,7 @@ pub struct LoadOptions {
     /// The pause between manifest imports, or `None` for no such imports.
     pub import_interval: Option<Duration>,
     pub has_indexes: bool,
+    pub has_users: bool,
 }
 
 impl LoadOptions {
@@ -59,6 +61,7 @@ impl LoadOptions {
             import_bytes: apply_scale(200_000_000),
             import_interval: Some(Duration::from_secs(5)),
             has_indexes: false,
+            has_users: false,
         }
     }
 }
@@ -93,8 +96,8 @@ pub fn record_history(
     (recorder.into_history(), result)
 }
 
-fn run_load(
-    recorder: &Recorder,
+fn run_load<'r>(
+    recorder: &'r Recorder,
     options: LoadOptions,
     inject_faults: impl FnOnce(&Recorder) -> Result<()>,
 ) -> Result<()> {
@@ -104,7 +107,24 @@ fn run_load(
     if options.has_indexes {
         indexes::create_indexes(&mut create_writer())?;
     }
+    let mut secrets = Vec::new();
+    if options.has_users {
+        let mut admin = create_writer();
+        for _ in 0..options.connection_count {
+            secrets.push(users::create_user(&mut admin)?);
+        }
+        wait_for_recovery(recorder)?;
+    }
+    let mut secrets = secrets.iter().cycle();
+    let mut assign_user = |mut client: Client<'r>| {
+        client.secret = secrets.next().cloned();
+        client
+    };
     let (markers, result) = thread::scope(|scope| {
+        let user_changer = options.has_users.then(|| {
+            let client = create_writer();
+            scope.spawn(|| users::run_user_changer(client))
+        });
         if options.has_indexes {
             for run in [
                 indexes::run_index_changer,
@@ -119,13 +139,13 @@ fn run_load(
                 scope.spawn(move || indexes::run_finder(client));
             }
         }
-        for client in (0..options.connection_count).map(|_| create_writer()) {
+        for client in (0..options.connection_count).map(|_| assign_user(create_writer())) {
             let rate = options.commit_rate as f64 / options.connection_count as f64;
             scope.spawn(move || ledger::run_depot(client, rate, shipment_count));
         }
         for node in 0..recorder.addresses.len() {
             let create_reader = || recorder.create_client(Target::Node(node));
-            for client in (0..TRACKERS_PER_NODE).map(|_| create_reader()) {
+            for client in (0..TRACKERS_PER_NODE).map(|_| assign_user(create_reader())) {
                 let rate = options.read_rate as f64
                     / (TRACKERS_PER_NODE * recorder.addresses.len()) as f64;
                 scope.spawn(move || ledger::run_tracker(client, rate, shipment_count));
@@ -135,7 +155,7 @@ fn run_load(
             let client = create_reader();
             scope.spawn(move || mixed::run_repeating_reader(client, shipment_count));
         }
-        for client in (0..SMALL_IMPORTER_COUNT).map(|_| create_writer()) {
+        for client in (0..SMALL_IMPORTER_COUNT).map(|_| assign_user(create_writer())) {
             scope.spawn(move || imports::run_small_importer(client, shipment_count));
         }
         let [importer, large_writer, schema_changer, operator] =
@@ -181,7 +201,7 @@ fn run_load(
         recorder.stop_load();
         (
             writers.map(join_thread).concat(),
-            join_thread(monitor).and(result),
+            (join_thread(monitor).and(result)).and(user_changer.map_or(Ok(()), join_thread)),
         )
     });
     // The marker reads let the checker judge the history of a failed run too.
