@@ -31,6 +31,7 @@ mod leadership;
 mod log_damage;
 mod log_retention;
 mod membership;
+mod memory_budget;
 mod memory_plan;
 mod options;
 mod pipeline;
@@ -74,6 +75,9 @@ pub use index::{
 };
 pub use leadership::EpochStart;
 pub use membership::{LoggedMembership, Membership, NodeId, Peer, ProcessId, Voter, VoterSet};
+pub use memory_budget::{
+    MEDIUM_RESERVATION_BYTES, MemoryBudget, RESERVATION_GRANULARITY_BYTES, Reservation,
+};
 pub use memory_plan::MemoryPlan;
 pub use options::DatabaseOptions;
 pub use recovery::{LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, create_database};

@@ -250,7 +250,7 @@ impl<'a, S: RowSink> PageBuilder<'a, S> {
     #[cold]
     fn start_disk_reads(&self, batch: &EntryBatch, position: usize) {
         let io_mode = match self.source.io_mode {
-            IoMode::Blocking => IoMode::ReadAhead,
+            IoMode::Blocking | IoMode::Reserved(_) => IoMode::ReadAhead,
             io_mode => io_mode,
         };
         let end = batch.get_entry_count();

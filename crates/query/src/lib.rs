@@ -24,7 +24,7 @@ pub struct ReadSource<'a> {
     /// The view on which the plan was made.
     pub view: &'a View,
     /// How blocks are read.
-    pub io_mode: IoMode,
+    pub io_mode: IoMode<'a>,
 }
 
 /// Receives the result of a query. Each of its errors ends the query.

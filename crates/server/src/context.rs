@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use waybill_engine::{Database, MemoryPlan, View};
+use waybill_engine::{Database, MemoryBudget, MemoryPlan, View};
 use waybill_protocol::{BackupStatus, Error, ErrorCode};
 use waybill_replication::{Node, Unavailable};
 
 use crate::ServeOptions;
-use crate::budget::MemoryBudget;
+use crate::budget::RequestAdmission;
 use crate::cache_warming::WarmUpState;
 use crate::clients::Clients;
 use crate::cold_reads::ColdReader;
@@ -22,10 +22,9 @@ use crate::commit_stages::StageStatistics;
 use crate::deletion_log::DeletionLog;
 use crate::fair_share::FairShares;
 use crate::import_pacing::ImportPacer;
-use crate::process_memory::ProcessMemory;
 use crate::read::{BlockingReads, ReadAdmission, Saturation};
 use crate::reload::ReloadRequests;
-use crate::resources::{MIN_MEMORY_LIMIT_BYTES, ResourceLimits};
+use crate::resources::{MIN_MEMORY_LIMIT_BYTES, ResourceLimits, read_resident_bytes};
 use crate::security::Security;
 use crate::sentinel::Sentinel;
 use crate::settings::{Settings, apply_log_retention};
@@ -45,8 +44,11 @@ pub struct ServerContext {
     pub reload_requests: ReloadRequests,
     security: ArcSwap<Security>,
     pub limits: ResourceLimits,
-    pub process_memory: Arc<ProcessMemory>,
+    /// The resident memory, and the large allocations that are about to add to it.
+    process_budget: Arc<MemoryBudget>,
+    /// The buffers of all connections.
     pub budget: Arc<MemoryBudget>,
+    pub request_admission: Arc<RequestAdmission>,
     /// The writes that outlive their connection, for example while they wait for a quorum.
     pub abandoned_write_budget: Arc<MemoryBudget>,
     /// The small replies of reads that wait for the disk. Beyond it, a connection has one such read.
@@ -93,7 +95,11 @@ impl ServerContext {
         let budget_bytes = memory_plan.get_connection_bytes() as usize;
         // Only tests have a limit below the minimum, and it need not be kept.
         let kept_plan = MemoryPlan::new(limits.memory_bytes.max(MIN_MEMORY_LIMIT_BYTES));
-        let process_memory = ProcessMemory::new(kept_plan.get_admission_bytes());
+        let process_budget =
+            MemoryBudget::with_measurement(kept_plan.get_admission_bytes() as usize, || {
+                read_resident_bytes().unwrap_or(0) as usize
+            });
+        let budget = MemoryBudget::new(budget_bytes);
         Self {
             cold_reader: ColdReader::start(options.get_io_thread_count()),
             commit_admission: CommitAdmission::default(),
@@ -114,7 +120,8 @@ impl ServerContext {
             options,
             security: ArcSwap::from_pointee(security),
             limits,
-            budget: MemoryBudget::new(budget_bytes),
+            request_admission: RequestAdmission::new(budget.clone(), process_budget.clone()),
+            budget,
             abandoned_write_budget: MemoryBudget::new(budget_bytes / 4),
             waiting_read_budget: MemoryBudget::new(budget_bytes / 2),
             clients: Clients::new(limits.descriptors),
@@ -126,9 +133,9 @@ impl ServerContext {
             blocking_reads: BlockingReads::new(
                 budget_bytes,
                 limits.descriptors.blocking_thread_count,
-                process_memory.clone(),
+                process_budget.clone(),
             ),
-            process_memory,
+            process_budget,
             start_time: Instant::now(),
             has_accepted_writes: AtomicBool::new(false),
             run_id: rand::random(),
@@ -201,7 +208,7 @@ impl ServerContext {
 
     fn has_excess_memtables(&self, database: &Database) -> bool {
         database.get_store_statistics().memtable_bytes
-            > get_max_memtable_bytes(self.limits.memory_bytes, &self.process_memory)
+            > get_max_memtable_bytes(self.limits.memory_bytes, &self.process_budget)
     }
 
     /// Closes idle snapshots, and the older half while snapshots keep too much memory alive.
@@ -232,8 +239,10 @@ impl ServerContext {
 }
 
 /// Memtables may take 3/8 of `limit_bytes`, or 1/4 once the process has almost no room left.
-fn get_max_memtable_bytes(limit_bytes: u64, memory: &Arc<ProcessMemory>) -> u64 {
-    let has_room = memory.try_charge(limit_bytes as usize / 32).is_some();
+fn get_max_memtable_bytes(limit_bytes: u64, process_budget: &Arc<MemoryBudget>) -> u64 {
+    let has_room = process_budget
+        .try_reserve(limit_bytes as usize / 32)
+        .is_some();
     limit_bytes / 8 * if has_room { 3 } else { 2 }
 }
 
@@ -255,11 +264,10 @@ mod tests {
 
     #[test]
     fn memtables_get_less_memory_once_the_process_is_near_its_limit() {
-        // The resident memory of the test is negligible against this limit.
         const LIMIT_BYTES: u64 = 1 << 50;
-        let memory = ProcessMemory::new(LIMIT_BYTES);
+        let memory = MemoryBudget::new(LIMIT_BYTES as usize);
         let get_max_bytes_with_free = |free_bytes: u64| {
-            let _charge = (memory.try_charge((LIMIT_BYTES - free_bytes) as usize)).unwrap();
+            let _reservation = (memory.try_reserve((LIMIT_BYTES - free_bytes) as usize)).unwrap();
             get_max_memtable_bytes(LIMIT_BYTES, &memory)
         };
         assert_eq!(

@@ -1,6 +1,8 @@
 //! The bytes that a connection has received but not executed.
 
-use crate::budget::{GRANULARITY_BYTES, SMALL_BUFFER_BYTES};
+use waybill_engine::RESERVATION_GRANULARITY_BYTES;
+
+use crate::budget::SMALL_BUFFER_BYTES;
 
 /// A large request is held three times: as input, as a copy for a blocking thread, and bound.
 const LARGE_REQUEST_COPY_COUNT: usize = 3;
@@ -37,10 +39,10 @@ impl InputBuffer {
     /// Returns the capacity that the next receive needs.
     pub fn plan_capacity(&self, is_memory_low: bool) -> usize {
         let length = self.get_length();
-        if length + GRANULARITY_BYTES <= self.get_capacity() {
+        if length + RESERVATION_GRANULARITY_BYTES <= self.get_capacity() {
             self.get_capacity()
         } else if is_memory_low && length < SMALL_BUFFER_BYTES {
-            length + GRANULARITY_BYTES
+            length + RESERVATION_GRANULARITY_BYTES
         } else {
             length + SMALL_BUFFER_BYTES.max(length / 2)
         }
@@ -56,7 +58,8 @@ impl InputBuffer {
     /// Returns whether the buffer counts against the budget only because of its unused capacity.
     #[inline]
     pub fn has_excess_capacity(&self) -> bool {
-        self.get_length() < GRANULARITY_BYTES && self.get_capacity() >= GRANULARITY_BYTES
+        self.get_length() < RESERVATION_GRANULARITY_BYTES
+            && self.get_capacity() >= RESERVATION_GRANULARITY_BYTES
     }
 
     /// Releases the allocation if most of it is unused, so that an idle connection holds none.

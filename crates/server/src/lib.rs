@@ -30,7 +30,6 @@ mod memory_governor;
 mod options;
 mod output_buffer;
 mod pattern;
-mod process_memory;
 mod read;
 mod reload;
 mod reply_queue;

@@ -3,7 +3,9 @@
 
 use std::collections::VecDeque;
 
-use crate::budget::{GRANULARITY_BYTES, SMALL_BUFFER_BYTES};
+use waybill_engine::RESERVATION_GRANULARITY_BYTES;
+
+use crate::budget::SMALL_BUFFER_BYTES;
 
 const CHUNK_BYTES: usize = 64 << 10;
 
@@ -28,7 +30,8 @@ impl OutputBuffer {
             self.end_chunk();
         }
         if self.last_chunk.capacity() == 0 {
-            self.last_chunk.reserve_exact(GRANULARITY_BYTES - 1);
+            self.last_chunk
+                .reserve_exact(RESERVATION_GRANULARITY_BYTES - 1);
         }
         &mut self.last_chunk
     }

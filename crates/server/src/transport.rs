@@ -12,17 +12,17 @@ use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
+use waybill_engine::{RESERVATION_GRANULARITY_BYTES, Reservation};
 use waybill_net::{get_tls_socket, move_to_current_runtime};
 use waybill_replication::PeerStream;
 
-use crate::budget::{GRANULARITY_BYTES, Reservation};
+use crate::budget::{RequestAdmission, try_reserve_medium_request};
 use crate::clients::Client;
 use crate::context::ServerContext;
 use crate::input_buffer::{
     InputBuffer, MAX_MEDIUM_INPUT_BYTES, estimate_input_memory, is_large_input,
 };
 use crate::io_threads::with_current_thread;
-use crate::process_memory::ProcessMemory;
 use crate::read::ReadBacklog;
 use crate::reply_queue::ReplyQueue;
 use crate::watchdog::{Blocker, Watchdog};
@@ -54,7 +54,7 @@ pub struct Transport {
     input_capacity: usize,
     /// What a TLS stream has received since it last returned plain text.
     tls_input_bytes: usize,
-    process_memory: Arc<ProcessMemory>,
+    request_admission: Arc<RequestAdmission>,
     input_reservation: Reservation,
     reply_reservation: Reservation,
     /// Lets the current request exceed the memory budget.
@@ -88,7 +88,7 @@ impl Transport {
             thread_index,
             input_capacity: 0,
             tls_input_bytes: 0,
-            process_memory: context.process_memory.clone(),
+            request_admission: context.request_admission.clone(),
             input_reservation: Reservation::new(context.budget.clone()),
             reply_reservation: Reservation::new(context.budget.clone()),
             overdraft_permit: None,
@@ -170,12 +170,7 @@ impl Transport {
                     return result;
                 }
             }
-            if self
-                .input_reservation
-                .get_budget()
-                .request_waiters
-                .has_waiters()
-            {
+            if self.request_admission.waiters.has_waiters() {
                 tracing::warn!(
                     "disconnecting a client whose unfinished request keeps others waiting"
                 );
@@ -195,17 +190,15 @@ impl Transport {
             return Ok(());
         }
         if capacity <= MAX_MEDIUM_INPUT_BYTES
-            && self
-                .input_reservation
-                .try_reserve_medium_request(size_bytes)
+            && try_reserve_medium_request(&mut self.input_reservation, size_bytes)
         {
             return Ok(());
         }
         let empty = Reservation::new(self.input_reservation.get_budget().clone());
         let mut reservation = std::mem::replace(&mut self.input_reservation, empty);
         self.input_capacity = 0;
-        let process_memory = self.process_memory.clone();
-        let admission = reservation.reserve_request(size_bytes, &process_memory);
+        let request_admission = self.request_admission.clone();
+        let admission = request_admission.reserve_request(&mut reservation, size_bytes);
         self.overdraft_permit = self.wait_for(admission).await?;
         self.input_reservation = reservation;
         Ok(())
@@ -248,7 +241,7 @@ impl Transport {
         self.release_input(input);
         self.read_backlog.record_block();
         // Whatever counts against the budget needs the timer, as nothing else polls an idle connection.
-        if self.input_capacity + self.tls_input_bytes >= GRANULARITY_BYTES
+        if self.input_capacity + self.tls_input_bytes >= RESERVATION_GRANULARITY_BYTES
             || self.overdraft_permit.is_some()
         {
             return self.suspend(context, Blocker::UnfinishedRequest);
@@ -347,8 +340,8 @@ impl Transport {
             blocker
         };
         self.reserve_input();
-        let budget = self.reply_reservation.get_budget();
-        self.watchdog.check_connection(context, blocker, budget)?;
+        self.watchdog
+            .check_connection(context, blocker, &self.request_admission)?;
         Poll::Pending
     }
 

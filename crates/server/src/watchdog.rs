@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::time::{Instant, Sleep, sleep};
 
-use crate::budget::{MemoryBudget, SMALL_BUFFER_BYTES};
+use crate::budget::{RequestAdmission, SMALL_BUFFER_BYTES};
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// A client that has closed only its sending side looks like one that has gone. It is served for
@@ -83,12 +83,12 @@ impl Watchdog {
         &mut self,
         context: &mut Context<'_>,
         blocker: Blocker,
-        budget: &MemoryBudget,
+        admission: &RequestAdmission,
     ) -> io::Result<()> {
         while self.timer.as_mut().poll(context).is_ready() {
             self.timer.as_mut().reset(Instant::now() + TICK_INTERVAL);
             self.check_closed(blocker)?;
-            self.check_stall(blocker, budget)?;
+            self.check_stall(blocker, admission)?;
         }
         Ok(())
     }
@@ -137,7 +137,7 @@ impl Watchdog {
     }
 
     #[cold]
-    fn check_stall(&mut self, blocker: Blocker, budget: &MemoryBudget) -> io::Result<()> {
+    fn check_stall(&mut self, blocker: Blocker, admission: &RequestAdmission) -> io::Result<()> {
         if blocker == Blocker::UnreadReplies {
             self.record_drained_bytes()?;
         }
@@ -147,7 +147,7 @@ impl Watchdog {
             return Ok(());
         }
         self.stall_tick_count += 1;
-        let tick_limit = if budget.is_contended() {
+        let tick_limit = if admission.is_contended() {
             OVERLOAD_STALL_TICK_LIMIT
         } else {
             STALL_TICK_LIMIT

@@ -157,7 +157,7 @@ struct TableReader<'a> {
     view: &'a View,
     table: &'a Table,
     expected: &'a state::Table,
-    io_mode: IoMode,
+    io_mode: IoMode<'static>,
 }
 
 impl TableReader<'_> {

@@ -27,7 +27,7 @@ pub type Entry<'a> = (&'a [u8], u64, EntryValue<&'a [u8]>);
 pub struct Cursor<'a> {
     reader: &'a ExtentReader,
     pub(crate) reverse: bool,
-    mode: IoMode,
+    mode: IoMode<'a>,
     is_long_scan: bool,
     /// Replaces the block cache in a sequential scan.
     window: Option<Box<ReadWindow>>,
@@ -56,7 +56,7 @@ impl<'a> Cursor<'a> {
     pub(crate) fn new(
         reader: &'a ExtentReader,
         reverse: bool,
-        mode: IoMode,
+        mode: IoMode<'a>,
         window: Option<Box<ReadWindow>>,
     ) -> Self {
         Self {

@@ -76,17 +76,42 @@ pub struct SstableInfo {
 }
 
 /// Whether a read may wait for the device.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum IoMode {
+///
+/// Modes are equal if they wait alike, so `Reserved` equals `Blocking`.
+#[derive(Clone, Copy, Debug)]
+pub enum IoMode<'a> {
     /// Uses only the block cache and small reads from the page cache, or fails with
     /// [`ReadError::WouldBlock`].
     CacheOnly,
     /// As `CacheOnly`, but starts the missing read, so that a later `Blocking` one waits less.
     /// Starting it can block on a busy device.
     ReadAhead,
-    /// Reads from the device if necessary. It fails with [`ReadError::WouldBlock`] only if the
-    /// observer of [`waybill_vfs::observe_large_reads`] refuses a block.
+    /// Reads from the device if necessary.
     Blocking,
+    /// As `Blocking`, but fails with [`ReadError::WouldBlock`] if the reservation refuses a large block.
+    /// The outer reference keeps the mode in two registers.
+    Reserved(&'a &'a dyn BlockReservation),
+}
+
+impl PartialEq for IoMode<'_> {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        matches!(
+            (self, other),
+            (Self::CacheOnly, Self::CacheOnly)
+                | (Self::ReadAhead, Self::ReadAhead)
+                | (
+                    Self::Blocking | Self::Reserved(_),
+                    Self::Blocking | Self::Reserved(_)
+                )
+        )
+    }
+}
+
+/// Accounts for the large blocks that one operation loads.
+pub trait BlockReservation: std::fmt::Debug + Sync {
+    /// Precedes the allocation of a block of `length` bytes. Returns whether there is memory for it.
+    fn try_reserve_block(&self, length: usize) -> bool;
 }
 
 /// A failed read.

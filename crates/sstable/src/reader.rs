@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use waybill_vfs::{StorageError, announce_large_read};
+use waybill_vfs::StorageError;
 
 use crate::block::{Block, Group, KeyBuffer, Record, version_1};
 use crate::compression::are_codes_valid;
@@ -18,6 +18,15 @@ use crate::{IoMode, ReadError};
 
 /// Copying and verifying more would occupy a latency-critical thread, even from the page cache.
 const MAX_CACHE_ONLY_BYTES: usize = 128 << 10;
+
+#[cold]
+fn admits_large_block(mode: IoMode, pages: Extent) -> bool {
+    match mode {
+        IoMode::CacheOnly | IoMode::ReadAhead => false,
+        IoMode::Blocking => true,
+        IoMode::Reserved(reservation) => reservation.try_reserve_block(pages.get_length()),
+    }
+}
 
 #[derive(Debug)]
 pub struct ExtentReader {
@@ -68,9 +77,7 @@ impl ExtentReader {
     pub fn read_extent(&self, extent: Extent, mode: IoMode) -> Result<Bytes, ReadError> {
         let mut buffer = PageBuffer::take_spare();
         let read_pages = |bytes: &mut Vec<u8>, pages: Extent| {
-            if pages.get_length() > MAX_CACHE_ONLY_BYTES
-                && (mode == IoMode::CacheOnly || !announce_large_read(pages.get_length()))
-            {
+            if pages.get_length() > MAX_CACHE_ONLY_BYTES && !admits_large_block(mode, pages) {
                 return Err(ReadError::WouldBlock);
             }
             self.descriptor.read_pages(bytes, pages, mode)

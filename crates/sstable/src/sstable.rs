@@ -190,23 +190,23 @@ impl Sstable {
     }
 
     /// Returns a cursor at the first entry from `start` on, which is an upper bound if `reverse`.
-    pub fn scan(
-        &self,
+    pub fn scan<'a>(
+        &'a self,
         start: Bound<&[u8]>,
         reverse: bool,
-        mode: IoMode,
-    ) -> Result<Cursor<'_>, ReadError> {
+        mode: IoMode<'a>,
+    ) -> Result<Cursor<'a>, ReadError> {
         run_to_completion(self.seek(start, reverse, mode))
     }
 
     /// [`Self::scan`] as an [interleaved](waybill_prefetch::interleave) lookup.
     #[inline]
-    pub fn seek(
-        &self,
+    pub fn seek<'a>(
+        &'a self,
         start: Bound<&[u8]>,
         reverse: bool,
-        mode: IoMode,
-    ) -> impl Future<Output = Result<Cursor<'_>, ReadError>> {
+        mode: IoMode<'a>,
+    ) -> impl Future<Output = Result<Cursor<'a>, ReadError>> {
         self.create_cursor(start, reverse, mode, None)
     }
 
@@ -373,7 +373,7 @@ impl Sstable {
     pub async fn find_entry(
         &self,
         key: &[u8],
-        mode: IoMode,
+        mode: IoMode<'_>,
     ) -> Result<Option<StoredValue>, ReadError> {
         let Some(blocks) = self.find_data_blocks(key, true, mode).await? else {
             return Ok(None);
@@ -416,7 +416,7 @@ impl Sstable {
         &self,
         key: &[u8],
         is_inclusive: bool,
-        mode: IoMode,
+        mode: IoMode<'_>,
     ) -> Result<Option<Candidates>, ReadError> {
         let layout = &self.reader.footer.layout;
         if layout.root.page_count == 0 {
@@ -439,13 +439,13 @@ impl Sstable {
         Ok(Some(blocks))
     }
 
-    async fn create_cursor(
-        &self,
+    async fn create_cursor<'a>(
+        &'a self,
         start: Bound<&[u8]>,
         reverse: bool,
-        mode: IoMode,
+        mode: IoMode<'a>,
         window: Option<Box<ReadWindow>>,
-    ) -> Result<Cursor<'_>, ReadError> {
+    ) -> Result<Cursor<'a>, ReadError> {
         let info = self.get_info();
         let (key, includes_key) = match start {
             Bound::Included(key) => (key, true),

@@ -3,10 +3,11 @@
 mod common;
 
 use std::ops::Bound::Unbounded;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use common::{Fixture, LARGE_CACHE_BYTES, check_cursor, generate_key, get_row};
-use waybill_sstable::IoMode::{Blocking, CacheOnly};
-use waybill_sstable::{BlockCache, HashedKey, ReadError};
+use waybill_sstable::IoMode::{Blocking, CacheOnly, ReadAhead, Reserved};
+use waybill_sstable::{BlockCache, BlockReservation, HashedKey, ReadError};
 
 #[test]
 fn concurrent_reads_stay_within_budget_and_drop_releases_it() {
@@ -59,6 +60,35 @@ fn cache_only_read_uses_page_cache() {
     fixture
         .check_reads(&fixture.open(&BlockCache::new(0)).unwrap(), CacheOnly)
         .unwrap();
+}
+
+/// Admits this many blocks.
+#[derive(Debug)]
+struct BlockQuota(AtomicUsize);
+
+impl BlockReservation for BlockQuota {
+    fn try_reserve_block(&self, _length: usize) -> bool {
+        (self
+            .0
+            .fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)))
+        .is_ok()
+    }
+}
+
+#[test]
+fn large_block_is_loaded_only_with_its_reservation() {
+    let fixture = Fixture::with_rows(3, 300_000);
+    fixture.file_system.set_cache_miss_probability(0.0);
+    let table = fixture.open(&BlockCache::new(0)).unwrap();
+    let quota: &dyn BlockReservation = &BlockQuota(2.into());
+    let mut cursor = table.scan(Unbounded, false, Reserved(&quota)).unwrap();
+    cursor.advance().unwrap();
+    assert!(matches!(cursor.advance(), Err(ReadError::WouldBlock)));
+    for mode in [CacheOnly, ReadAhead, Reserved(&quota)] {
+        let result = get_row(&table, &generate_key(0), mode);
+        assert!(matches!(result, Err(ReadError::WouldBlock)), "{mode:?}");
+    }
+    fixture.check_reads(&table, Blocking).unwrap();
 }
 
 #[test]

@@ -54,7 +54,7 @@ pub use waybill_prefetch::interleave::{
     run_interleaved, run_to_completion, run_to_completion as run_alone,
 };
 pub use waybill_sstable::{
-    IoMode, KeyPrefix, MAX_KEY_BYTES, MAX_VALUE_BYTES, ReadError, ValueValidator,
+    BlockReservation, IoMode, KeyPrefix, MAX_KEY_BYTES, MAX_VALUE_BYTES, ReadError, ValueValidator,
 };
 pub use write::publication::Publication;
 pub use write::staging::{StagedView, Staging};

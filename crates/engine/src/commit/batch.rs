@@ -12,7 +12,6 @@ use waybill_wal::Lsn;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::action::{BoundAction, bind_action};
-use super::budget::Reservation;
 use super::prefetch::PartialPrefetch;
 use super::recent_writes::RowImage;
 use super::rights::{Author, check_writer};
@@ -24,6 +23,7 @@ use crate::commit_ids::{ID_TABLE, IdKey, get_conflict_key, get_id_key};
 use crate::disk_space::ReserveAccess;
 use crate::format::payload::FENCED_FINGERPRINT;
 use crate::format::returned_values::append_returned_value;
+use crate::memory_budget::Reservation;
 
 /// A commit with at most this many rows finds repeated keys by linear search.
 const LINEAR_SEARCH_ROW_COUNT: usize = 16;
@@ -57,7 +57,7 @@ pub(super) struct ReadSet {
     pub arena_offset: usize,
     /// Retains all writes after `lsn`.
     pub _pin: Arc<()>,
-    pub reservation: Reservation,
+    pub reservation: Option<Reservation>,
     /// Whether the effects of a speculative execution follow the rows in the arena.
     pub has_effects: bool,
 }

@@ -7,7 +7,6 @@
 mod action;
 mod backlog;
 mod batch;
-mod budget;
 mod columns;
 mod completion;
 mod conflicts;
@@ -31,7 +30,6 @@ mod uptime;
 pub use backlog::ClientId;
 pub(crate) use backlog::LoadRequest;
 pub use batch::CommitBatch;
-pub(crate) use budget::ReadSetBudget;
 pub(crate) use completion::Completion;
 pub use completion::{CompletionQueue, PendingOutcomes};
 pub use imports::ImportPart;

@@ -13,9 +13,8 @@ use waybill_wal::Lsn;
 use super::Span;
 use super::backlog::TURN_BYTES;
 use super::batch::{CommitBatch, CommitBody, ReadSet, RowDemand, RowSlot};
-use super::budget::{ReadSetBudget, Reservation};
 use crate::commit_ids::{CommitIdReader, CommitIds, IdRecord};
-use crate::{View, convert_storage_error};
+use crate::{MemoryBudget, Reservation, View, convert_storage_error};
 
 /// Limit on the values that the `UPDATE`, `INCR`, `REQUIRE` and `IF` operations of a commit read.
 const MAX_COMMIT_READ_BYTES: usize = 64 << 20;
@@ -25,6 +24,13 @@ const MAX_CACHE_ONLY_ROW_COUNT: usize = 1024;
 
 /// A smaller batch rarely has two cold rows, so looking up every row once more would not pay.
 const MIN_READ_AHEAD_ROW_COUNT: usize = 16;
+
+/// About six times what the sequencer retains of a small commit.
+const RETAINED_BYTES_PER_FRAME: usize = 4 << 10;
+
+/// A batch may hold this much without a reservation, so that ordinary commits never write to the
+/// shared counter. Its connection accounts for it.
+const UNRESERVED_BYTES: usize = 4 << 10;
 
 /// The batch needs a read from the disk or very many lookups, which [`IoMode::CacheOnly`] forbids.
 pub(crate) struct WouldBlock;
@@ -72,6 +78,28 @@ impl fmt::Debug for PartialPrefetch {
     }
 }
 
+/// Returns the number of frames after its view beyond which an unfinished prefetch starts over.
+/// The sequencer retains their writes meanwhile, within a limit of the size of `budget`.
+fn get_max_resumed_lsn_count(budget: &MemoryBudget) -> Lsn {
+    (budget.get_limit_bytes() / RETAINED_BYTES_PER_FRAME) as Lsn
+}
+
+/// Makes `reservation` cover rows of `size_bytes`. Returns `false` if `budget` has too little left.
+#[inline]
+fn try_reserve_rows(
+    reservation: &mut Option<Reservation>,
+    budget: &Arc<MemoryBudget>,
+    size_bytes: usize,
+) -> bool {
+    if size_bytes <= UNRESERVED_BYTES {
+        return true;
+    }
+    let reservation = reservation.get_or_insert_with(|| Reservation::new(budget.clone()));
+    // A buffer doubles its capacity as it grows.
+    size_bytes <= reservation.get_size_bytes()
+        || reservation.try_resize(size_bytes.next_power_of_two())
+}
+
 impl CommitBatch {
     /// Prefetches from `view`, which must have been taken after `pin`. A failed read fails only
     /// its commit. After [`WouldBlock`], the call can be repeated, and then continues on the earlier
@@ -82,11 +110,11 @@ impl CommitBatch {
         view: &Arc<View>,
         ids: &CommitIds,
         io_mode: IoMode,
-        budget: &Arc<ReadSetBudget>,
+        budget: &Arc<MemoryBudget>,
     ) -> Result<(), WouldBlock> {
         let is_resumable = |partial: &mut Box<PartialPrefetch>| {
             io_mode == IoMode::CacheOnly
-                && view.get_lsn() <= partial.read_set.lsn + budget.get_max_resumed_lsn_count()
+                && view.get_lsn() <= partial.read_set.lsn + get_max_resumed_lsn_count(budget)
         };
         let earlier_view;
         let (view, mut read_set, misses) = match self.partial.take_if(is_resumable) {
@@ -106,7 +134,7 @@ impl CommitBatch {
         let (arena_offset, reservation) = (read_set.arena_offset, &mut read_set.reservation);
         let mut reserve = |arena_length: usize| {
             let bytes = arena_length - arena_offset;
-            bytes <= TURN_BYTES && reservation.try_grow(budget, bytes)
+            bytes <= TURN_BYTES && try_reserve_rows(reservation, budget, bytes)
         };
         let result = match misses {
             None => self.load_commits(0..self.commits.len(), view, ids, io_mode, &mut reserve),
@@ -147,7 +175,7 @@ impl CommitBatch {
             end_commit_index,
             arena_offset: self.arena.len(),
             _pin: pin,
-            reservation: Reservation::default(),
+            reservation: None,
             has_effects: false,
         }
     }

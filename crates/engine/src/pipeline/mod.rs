@@ -37,7 +37,8 @@ use self::replies::ReplyQueue;
 pub(crate) use self::role::Role;
 use self::submissions::SubmissionQueue;
 use self::writers::LogWriters;
-use crate::commit::{PrefetchPins, ReadSetBudget, Sequencer};
+use crate::commit::{PrefetchPins, Sequencer};
+use crate::memory_budget::MemoryBudget;
 use crate::quorum_gate::QuorumGate;
 use crate::replay::{ImportStager, Replayer};
 use crate::{Database, DatabaseOptions};
@@ -58,7 +59,7 @@ pub(crate) struct Pipeline {
     pub commit_delays: Mutex<CommitDelays>,
 
     pub prefetch_pins: PrefetchPins,
-    pub read_set_budget: Arc<ReadSetBudget>,
+    pub read_set_budget: Arc<MemoryBudget>,
     pub import_stager: Arc<ImportStager>,
     /// The length of all frames appended since the start, and of those that are not yet applied.
     appended_bytes: AtomicU64,
@@ -90,7 +91,7 @@ impl Pipeline {
             applier: Mutex::new(Applier::new(replayer)),
             replayed: Mutex::default(),
             submissions: SubmissionQueue::default(),
-            read_set_budget: ReadSetBudget::new(options.get_memory_plan().get_read_set_bytes()),
+            read_set_budget: MemoryBudget::new(options.get_memory_plan().get_read_set_bytes()),
             replies: ReplyQueue::default(),
             commit_delays: Mutex::default(),
             prefetch_pins: PrefetchPins::default(),

@@ -1,22 +1,17 @@
 //! Bounds the memory and the duration of the reads on blocking threads.
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
+use waybill_engine::MemoryBudget;
 use waybill_protocol::limits::MAX_ROW_BYTES;
 use waybill_protocol::{Error, ErrorCode};
-use waybill_vfs::observe_large_reads;
 
-use super::memory::ReadMemory;
+use super::reservation::{MAX_NARROW_READ_BYTES, ReadReservation, count_wide_permits};
 use crate::io_threads::{Cancellation, run_cancellable};
-use crate::process_memory::ProcessMemory;
 use crate::waiter_count::WaiterCount;
 
-/// What a read may load in large blocks without a wide permit: one row of the maximum size.
-const MAX_NARROW_READ_BYTES: usize = MAX_ROW_BYTES + (64 << 10);
 /// The most that one read needs. A scan holds a block of every sorted run, and each can have a row
 /// of the maximum size.
 const MAX_WIDE_PERMIT_COUNT: usize = 32;
@@ -33,7 +28,7 @@ pub struct BlockingReads {
     /// A read that holds this many wide permits may load any number of blocks.
     max_wide_count: usize,
     wide_waiters: Arc<WaiterCount>,
-    process_memory: Arc<ProcessMemory>,
+    process_budget: Arc<MemoryBudget>,
 }
 
 /// Tells a running read whether it may continue.
@@ -41,9 +36,7 @@ pub struct ReadLimit {
     cancellation: Cancellation,
     permits: Arc<Semaphore>,
     wide_waiters: Arc<WaiterCount>,
-    /// The total length of the large blocks that the read has requested.
-    requested_bytes: Rc<Cell<usize>>,
-    pub(super) memory: Rc<ReadMemory>,
+    pub(super) reservation: ReadReservation,
     start_time: Instant,
 }
 
@@ -51,7 +44,7 @@ impl BlockingReads {
     pub fn new(
         budget_bytes: usize,
         blocking_thread_count: usize,
-        process_memory: Arc<ProcessMemory>,
+        process_budget: Arc<MemoryBudget>,
     ) -> Self {
         let mut row_count = budget_bytes.div_ceil(MAX_ROW_BYTES);
         let mut wide_count = row_count.next_multiple_of(MAX_WIDE_PERMIT_COUNT);
@@ -66,7 +59,7 @@ impl BlockingReads {
             wide_permits: Arc::new(Semaphore::new(wide_count)),
             max_wide_count: wide_count.min(MAX_WIDE_PERMIT_COUNT),
             wide_waiters: Arc::default(),
-            process_memory,
+            process_budget,
         }
     }
 
@@ -87,30 +80,22 @@ impl BlockingReads {
                 0 => acquisition.await,
                 _ => self.wide_waiters.count_wait(acquisition).await,
             };
-            let mut wide_permit = wide_permit.expect("wide_permits is never closed");
+            let wide_permit = wide_permit.expect("wide_permits is never closed");
             let (permits, wide_waiters) = (self.permits.clone(), self.wide_waiters.clone());
             let permit = permits.clone().acquire_owned().await;
-            let process_memory = self.process_memory.clone();
+            let reservation =
+                ReadReservation::new(wide_permit, max_wide_count, self.process_budget.clone());
             let attempt = run_cancellable(move |cancellation| {
                 let _permit = permit;
-                let requested_bytes = Rc::new(Cell::new(0));
-                let memory = Rc::new(ReadMemory::new(process_memory));
                 let limit = ReadLimit {
                     cancellation,
                     permits,
                     wide_waiters,
-                    requested_bytes: requested_bytes.clone(),
-                    memory: memory.clone(),
+                    reservation,
                     start_time: Instant::now(),
                 };
-                let admit_large_read = move |length| {
-                    requested_bytes.set(requested_bytes.get() + length);
-                    let permit_count = count_wide_permits(requested_bytes.get());
-                    try_grow_permit(&mut wide_permit, permit_count.min(max_wide_count))
-                        && memory.charge_block(length).is_ok()
-                };
-                let output = observe_large_reads(admit_large_read, || read(&mut state, &limit));
-                (state, output, limit.requested_bytes.get())
+                let output = read(&mut state, &limit);
+                (state, output, limit.reservation.get_requested_bytes())
             });
             let (output, requested_bytes);
             (state, output, requested_bytes) = attempt.await;
@@ -127,25 +112,10 @@ impl BlockingReads {
     }
 }
 
-fn count_wide_permits(requested_bytes: usize) -> usize {
-    let wide_bytes = requested_bytes.saturating_sub(MAX_NARROW_READ_BYTES);
-    wide_bytes.div_ceil(MAX_ROW_BYTES)
-}
-
-/// Returns whether `permit` holds at least `permit_count` permits afterwards.
-fn try_grow_permit(permit: &mut OwnedSemaphorePermit, permit_count: usize) -> bool {
-    let missing_count = permit_count.saturating_sub(permit.num_permits()) as u32;
-    let result = permit
-        .semaphore()
-        .clone()
-        .try_acquire_many_owned(missing_count);
-    result.map(|added| permit.merge(added)).is_ok()
-}
-
 impl ReadLimit {
     fn is_contended(&self) -> bool {
         self.permits.available_permits() == 0
-            || (self.requested_bytes.get() > MAX_NARROW_READ_BYTES
+            || (self.reservation.get_requested_bytes() > MAX_NARROW_READ_BYTES
                 && self.wide_waiters.has_waiters())
     }
 
@@ -171,7 +141,7 @@ impl ReadLimit {
 mod tests {
     use std::sync::mpsc;
 
-    use waybill_vfs::announce_large_read;
+    use waybill_store::BlockReservation;
 
     use super::*;
     use crate::io_threads::IoThreads;
@@ -192,7 +162,7 @@ mod tests {
         let reads = Arc::new(BlockingReads::new(
             4 * MAX_ROW_BYTES,
             8,
-            ProcessMemory::new(u64::MAX),
+            MemoryBudget::new(usize::MAX),
         ));
         let (sender, receiver) = mpsc::channel();
         let spawn_read = |read: fn(&mut mpsc::Sender<()>, &ReadLimit) -> Option<()>| {
@@ -201,9 +171,16 @@ mod tests {
                 .get_first_runtime()
                 .spawn(async move { reads.run_read(sender, read).await })
         };
-        let spawn_waiter = || spawn_read(|_, _| announce_large_read(MAX_READ_BYTES).then_some(()));
+        let spawn_waiter = || {
+            spawn_read(|_, limit| {
+                limit
+                    .reservation
+                    .try_reserve_block(MAX_READ_BYTES)
+                    .then_some(())
+            })
+        };
         let holder = spawn_read(|sender, limit| {
-            let is_admitted = announce_large_read(MAX_READ_BYTES);
+            let is_admitted = limit.reservation.try_reserve_block(MAX_READ_BYTES);
             sender.send(()).unwrap();
             assert!(is_admitted);
             wait_until(|| limit.check_read().is_err());
@@ -226,7 +203,7 @@ mod tests {
     #[test]
     fn wide_permits_fit_the_budget() {
         for budget_bytes in [64 << 20, 96 << 20, 128 << 20, 512 << 20] {
-            let reads = BlockingReads::new(budget_bytes, 64, ProcessMemory::new(u64::MAX));
+            let reads = BlockingReads::new(budget_bytes, 64, MemoryBudget::new(usize::MAX));
             assert!(reads.wide_permits.available_permits() * MAX_ROW_BYTES <= budget_bytes);
         }
     }

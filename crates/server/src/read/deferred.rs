@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tokio::task::JoinHandle;
-use waybill_engine::View;
+use waybill_engine::{Reservation, View};
 use waybill_protocol::{Error, OwnedArguments, ProtocolVersion, ReplyWriter};
 use waybill_vfs::CacheMisses;
 
 use super::admission::ReadPermit;
 use super::{try_write_read_reply, write_read_reply};
-use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
+use crate::budget::{ReplyReservation, SMALL_BUFFER_BYTES};
 use crate::clients::Client;
 use crate::context::ServerContext;
 use crate::counters;
@@ -35,11 +35,11 @@ impl DeferredRead {
         context: &Arc<ServerContext>,
         client: &Arc<Client>,
         misses: CacheMisses,
-        mut reservation: Reservation,
+        mut reservation: ReplyReservation,
     ) -> Result<JoinHandle<DeferredReply>, Error> {
         let admit_read = || context.read_admission.admit_read();
         let permit = misses.has_pending_reads().then(admit_read).transpose()?;
-        reservation.resize(self.queries.get_size_bytes());
+        reservation.memory.resize(self.queries.get_size_bytes());
         let mut waiting_reservation = Reservation::new(context.waiting_read_budget.clone());
         waiting_reservation.resize(SMALL_BUFFER_BYTES);
         let context = context.clone();
@@ -51,7 +51,7 @@ impl DeferredRead {
                     &client,
                     misses,
                     permit,
-                    [reservation, waiting_reservation],
+                    (reservation, waiting_reservation),
                 )
                 .await;
             let latency = read.start_time.elapsed();
@@ -68,7 +68,7 @@ impl DeferredRead {
         client: &Client,
         misses: CacheMisses,
         mut permit: Option<ReadPermit>,
-        [reservation, waiting_reservation]: [Reservation; 2],
+        (reservation, waiting_reservation): (ReplyReservation, Reservation),
     ) -> (Self, DeferredReply) {
         let state = (self, Vec::with_capacity(TYPICAL_REPLY_BYTES));
         let repetition = context
@@ -78,7 +78,9 @@ impl DeferredRead {
                 try_write_read_reply(&read.view, read.queries.get_arguments(), &mut writer)
             });
         let read = match repetition.await {
-            Ok((read, output)) => return (read, (output, [reservation, waiting_reservation])),
+            Ok((read, output)) => {
+                return (read, (output, [reservation.memory, waiting_reservation]));
+            }
             Err((read, _)) => read,
         };
         // A read that a ring has not completed is a long one, whose latency says nothing about the disk.
@@ -109,11 +111,11 @@ impl DeferredRead {
                         check_view,
                     );
                     if output.is_none() {
-                        reservation.resize(read.queries.get_size_bytes());
+                        reservation.memory.resize(read.queries.get_size_bytes());
                     }
                     output
                 });
         let ((read, reservation, waiting_reservation, ..), output) = task.await;
-        (read, (output, [reservation, waiting_reservation]))
+        (read, (output, [reservation.memory, waiting_reservation]))
     }
 }

@@ -30,7 +30,12 @@ pub struct StartedRead<'a> {
 }
 
 impl<'a> Group<'a> {
-    pub fn new(view: &'a View, io_mode: IoMode, version: ProtocolVersion, capacity: usize) -> Self {
+    pub fn new(
+        view: &'a View,
+        io_mode: IoMode<'a>,
+        version: ProtocolVersion,
+        capacity: usize,
+    ) -> Self {
         Self {
             context: ReadContext {
                 source: ReadSource { view, io_mode },

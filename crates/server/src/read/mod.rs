@@ -8,8 +8,8 @@ mod backlog;
 mod blocking;
 mod deferred;
 mod group;
-mod memory;
 mod query;
+mod reservation;
 mod rows;
 mod schema;
 
@@ -18,7 +18,7 @@ use std::vec;
 use waybill_engine::{View, convert_storage_error};
 use waybill_protocol::limits::MAX_REPLY_BYTES;
 use waybill_protocol::{Arguments, Error, OwnedArguments, ProtocolVersion, ReplyWriter};
-use waybill_store::{IoMode, ReadError};
+use waybill_store::{BlockReservation, IoMode, ReadError};
 use waybill_vfs::CacheMisses;
 
 pub use self::admission::ReadAdmission;
@@ -29,7 +29,7 @@ pub use self::deferred::DeferredRead;
 use self::group::{Group, StartedRead};
 pub use self::rows::write_columns;
 pub use self::schema::{write_column_definition, write_column_types};
-use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
+use crate::budget::{ReplyReservation, SMALL_BUFFER_BYTES};
 use crate::counters;
 
 /// An I/O thread abandons a read whose reply exceeds this, or that has more arguments.
@@ -119,7 +119,7 @@ fn write_read_reply(
     view: &View,
     queries: Arguments<'_>,
     version: ProtocolVersion,
-    reservation: &mut Reservation,
+    reservation: &mut ReplyReservation,
     limit: &ReadLimit,
     check_view: impl Fn() -> Result<(), Error>,
 ) -> Option<Vec<u8>> {
@@ -133,19 +133,20 @@ fn write_read_reply(
         limit.check_read()?;
         check_view()?;
         reservation.reserve_reply(length)?;
-        Ok(limit.memory.charge_reply(length)?)
+        Ok(limit.reservation.reserve_reply(length)?)
     };
     let mut output = Vec::new();
-    let mut group = Group::new(view, IoMode::Blocking, version, 0);
+    let blocks: &dyn BlockReservation = &limit.reservation;
+    let mut group = Group::new(view, IoMode::Reserved(&blocks), version, 0);
     let read = group.add_read(queries);
     group.look_up(|_| {});
     let mut writer = ReplyWriter::new(&mut output, version);
     if !read.write_reply(&mut group, &mut writer, check_length) {
-        counters::write_error(&mut writer, &limit.memory.check_charges().err()?);
+        counters::write_error(&mut writer, &limit.reservation.check_timeout().err()?);
     }
     if output.len() < output.capacity() / 2 || output.capacity() > MAX_REPLY_BYTES {
         output.shrink_to_fit();
     }
-    reservation.resize(output.capacity());
+    reservation.memory.resize(output.capacity());
     Some(output)
 }

@@ -56,9 +56,12 @@ impl Session<'_> {
         database: &Arc<Database>,
         future: impl Future<Output = T>,
     ) -> Result<T, Failure> {
-        let (budget, has_large_input) = (&self.context.budget, self.transport.has_large_input());
+        let (admission, has_large_input) = (
+            &self.context.request_admission,
+            self.transport.has_large_input(),
+        );
         let check_memory = || {
-            if has_large_input && budget.is_contended() {
+            if has_large_input && admission.is_contended() {
                 let message = "the node has no memory for a large request that waits for an LSN";
                 return Err(Error::new(ErrorCode::TryAgain, message));
             }

@@ -13,7 +13,7 @@ use crate::range_tombstones::Fragment;
 pub(crate) enum Access<'a> {
     /// Through the block cache, skipping the files whose filter excludes `prefix`.
     Cached {
-        mode: IoMode,
+        mode: IoMode<'a>,
         prefix: Option<&'a HashedKey<'a>>,
     },
     /// Forwards, in large reads that bypass the block cache.

@@ -65,7 +65,9 @@ impl<'a> LayerIterator<'a> {
                 let entry = scan.next();
                 LayerCursor::Memory(scan, entry)
             }
-            Layer::Run(run) => LayerCursor::Run(RunCursor::open(run, &options).await?),
+            Layer::Run(run) => {
+                LayerCursor::Run(RunCursor::open(run, &options, options.access).await?)
+            }
         };
         let mut source = Self {
             layer_index,
@@ -222,7 +224,11 @@ impl<'a> LayerIterator<'a> {
         let run = layers[self.layer_index]
             .as_run()
             .expect("the layer is a run");
-        self.cursor = LayerCursor::Run(run_to_completion(RunCursor::open(run, &options))?);
+        self.cursor = LayerCursor::Run(run_to_completion(RunCursor::open(
+            run,
+            &options,
+            self.options.access,
+        ))?);
         Ok(self.load_abbreviation())
     }
 

@@ -29,7 +29,7 @@ pub(crate) async fn find_entry<'a>(
     layers: &'a [Layer],
     key: LookupKey<'_>,
     sequence: SequenceNumber,
-    mode: IoMode,
+    mode: IoMode<'_>,
     operator: &dyn MergeOperator,
 ) -> Result<Option<LayerEntry<'a>>, ReadError> {
     let (bytes, hash) = (key.abbreviated.bytes, KeyHash::new(key.abbreviated.bytes));

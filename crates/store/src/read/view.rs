@@ -99,7 +99,7 @@ impl<S> View<S> {
         &self,
         table: TableId,
         key: &[u8],
-        mode: IoMode,
+        mode: IoMode<'_>,
     ) -> Result<Option<Row<'_>>, ReadError> {
         let Some(table) = self.find_table(table) else {
             return Ok(None);
@@ -149,7 +149,7 @@ impl<S> View<S> {
         &self,
         table: TableId,
         scan: ScanOptions<'_>,
-        mode: IoMode,
+        mode: IoMode<'_>,
         mut visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<()>,
     ) -> Result<(), ReadError> {
         let Some(table) = self.find_table(table).filter(|_| scan.limit > 0) else {
@@ -243,7 +243,7 @@ impl<S> View<S> {
         &self,
         table: &TableView,
         scan: ScanOptions<'_>,
-        mode: IoMode,
+        mode: IoMode<'_>,
         skip_allowance: Option<&Cell<usize>>,
         visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<()>,
     ) -> Result<(), ReadError> {

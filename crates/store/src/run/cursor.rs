@@ -23,8 +23,13 @@ pub(crate) struct RunCursor<'a> {
 
 impl<'a> RunCursor<'a> {
     /// Starts at the first entry of `options.range`, which must not extend below the start key of
-    /// `run`. The cursor may continue past the end of the range, but opens no file there.
-    pub async fn open(run: &'a Run, options: &IteratorOptions<'_>) -> Result<Self, ReadError> {
+    /// `run`. The cursor may continue past the end of the range, but opens no file there. `access` is
+    /// that of `options`, whose range need not live as long.
+    pub async fn open(
+        run: &'a Run,
+        options: &IteratorOptions<'_>,
+        access: Access<'a>,
+    ) -> Result<Self, ReadError> {
         let files = &run.files[run.find_file_index(AbbreviatedKey::new(options.range.lower))..];
         let file_count =
             files.partition_point(|file| options.range.ends_after(file.get_first_key()));
@@ -33,7 +38,7 @@ impl<'a> RunCursor<'a> {
             cursor: None,
         };
         run_cursor
-            .open_next_file(options, options.get_start())
+            .open_next_file(options, access, options.get_start())
             .await?;
         Ok(run_cursor)
     }
@@ -59,7 +64,7 @@ impl<'a> RunCursor<'a> {
     }
 
     #[inline]
-    pub fn advance(&mut self, options: &IteratorOptions<'_>) -> Result<(), ReadError> {
+    pub fn advance(&mut self, options: &IteratorOptions<'a>) -> Result<(), ReadError> {
         if let Some((sstable, cursor)) = &mut self.cursor {
             match cursor.advance() {
                 Err(ReadError::WouldBlock)
@@ -74,13 +79,14 @@ impl<'a> RunCursor<'a> {
     }
 
     #[cold]
-    fn move_to_next_file(&mut self, options: &IteratorOptions<'_>) -> Result<(), ReadError> {
-        run_to_completion(self.open_next_file(options, Bound::Unbounded))
+    fn move_to_next_file(&mut self, options: &IteratorOptions<'a>) -> Result<(), ReadError> {
+        run_to_completion(self.open_next_file(options, options.access, Bound::Unbounded))
     }
 
     async fn open_next_file(
         &mut self,
         options: &IteratorOptions<'_>,
+        access: Access<'a>,
         start: Bound<&[u8]>,
     ) -> Result<(), ReadError> {
         self.cursor = None;
@@ -88,7 +94,7 @@ impl<'a> RunCursor<'a> {
             true => self.remaining_files.split_off_last(),
             false => self.remaining_files.split_off_first(),
         } {
-            let cursor = match options.access {
+            let cursor = match access {
                 Access::Sequential => file.sstable.scan_sequentially(start)?,
                 Access::Cached { mode, prefix } => {
                     if let Some(prefix) = prefix
