@@ -25,6 +25,7 @@ def read_counters(info: dict[str, str], directory: str) -> Counters:
     threads = read_thread_counters(info["process_id"])
     return Counter(
         frames=int(info["applied_lsn"]),
+        row_misses=int(info["row_cache_miss_count"]),
         **{f"{name}_mb": int(info[field]) / 1e6 for name, field in BYTE_COUNTERS.items()},
         disk_reads=machine["reads"],
         read_mb=machine["read"] / 1e6,
@@ -51,6 +52,7 @@ def read_gauges(info: dict[str, str], directory: str) -> dict[str, object]:
         "id_mib": int(info["commit_id_index_bytes"]) >> 20,
         "file_mb": int(info["store_file_bytes"]) // 10**6,
         "free_mb": shutil.disk_usage(directory).free // 10**6,
+        "queued": info.get("queued_connection_count"),
         "runs": info["store_max_run_count"],
     }
 

@@ -42,6 +42,8 @@ struct PassLimits {
     page_delay: Duration,
     /// The pass ends once it has loaded this fraction of the row cache's capacity.
     capacity_divisor: u64,
+    /// Whether the pass pauses while the node refuses reads. Otherwise it ends.
+    outlasts_overload: bool,
 }
 
 const WARM_UP_LIMITS: PassLimits = PassLimits {
@@ -49,6 +51,7 @@ const WARM_UP_LIMITS: PassLimits = PassLimits {
     cold_batch_delay: Duration::ZERO,
     page_delay: Duration::ZERO,
     capacity_divisor: 1,
+    outlasts_overload: false,
 };
 /// At most 4,000 cold and 40,000 cached queries per second.
 const STANDBY_LIMITS: PassLimits = PassLimits {
@@ -56,6 +59,7 @@ const STANDBY_LIMITS: PassLimits = PassLimits {
     cold_batch_delay: Duration::from_millis(1),
     page_delay: Duration::from_millis(50),
     capacity_divisor: 4,
+    outlasts_overload: true,
 };
 
 /// The last database that was examined, and whether its warm-up is pending.
@@ -129,6 +133,25 @@ pub async fn mirror_primary_cache(context: &ServerContext, connector: &Connector
             ?result,
             "loaded the primary's cached queries"
         );
+    }
+}
+
+/// Frees the row cache of a new primary for the rows of its commits. Readers have moved to the followers,
+/// and a full cache would admit each of those rows only after two misses.
+pub async fn evict_scans_after_promotions(context: &ServerContext) -> Infallible {
+    let mut previous_role = context.node.get_status().role;
+    loop {
+        sleep(POLL_INTERVAL).await;
+        let role = context.node.get_status().role;
+        if (std::mem::replace(&mut previous_role, role), role) == (Role::Follower, Role::Primary)
+            && let Some(database) = context
+                .node
+                .get_database()
+                .filter(|database| needs_disk(database))
+        {
+            let eviction = spawn_blocking(move || database.get_view().evict_cached_scans());
+            eviction.await.expect("the eviction of scans has panicked");
+        }
     }
 }
 
@@ -226,6 +249,10 @@ impl<'a> Pass<'a> {
             drop(results);
             self.query_count += queries.len();
             cursor = next_cursor.into_u64()?;
+            // A pass that started over after each overload would never reach the less used queries.
+            while self.context.read_admission.is_overloaded() && limits.outlasts_overload {
+                sleep(POLL_INTERVAL).await;
+            }
             if cursor == 0 || !self.may_continue(loaded_bytes * limits.capacity_divisor) {
                 return Ok(());
             }

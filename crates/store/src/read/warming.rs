@@ -20,6 +20,13 @@ impl<S> View<S> {
         })
     }
 
+    /// Leaves only the results of lookups in the row cache. It visits all entries.
+    pub fn evict_cached_scans(&self) {
+        if let Some(table) = self.tables.first() {
+            table.cache.get_shared().evict_scans();
+        }
+    }
+
     /// Runs `query` so that the row cache admits it. Returns the length of its keys and values.
     pub fn load_query(&self, query: &CachedQuery, mode: IoMode) -> Result<usize, ReadError> {
         // A full cache admits a query at its second miss.

@@ -28,6 +28,11 @@ pub struct CachedQuery {
 }
 
 impl RowCache {
+    /// See [`View::evict_cached_scans`](crate::View::evict_cached_scans).
+    pub fn evict_scans(&self) {
+        (self.sets).remove_entries(|entry| entry.get_key().kind != EntryKind::Row);
+    }
+
     /// See [`View::list_cached_queries`](crate::View::list_cached_queries).
     pub fn list_queries(&self, cursor: u64) -> (Vec<CachedQuery>, Option<u64>) {
         let range_index = cursor >> SET_INDEX_BITS;

@@ -157,6 +157,19 @@ impl Set {
         self.entries[way].take()
     }
 
+    /// Passes the entries that `is_removed` selects to `evict`.
+    pub fn remove_entries(
+        &mut self,
+        is_removed: impl Fn(&CacheEntry) -> bool,
+        mut evict: impl FnMut(CacheEntry),
+    ) {
+        for way in 0..WAY_COUNT {
+            if self.entries[way].as_ref().is_some_and(&is_removed) {
+                self.remove_entry(way).into_iter().for_each(&mut evict);
+            }
+        }
+    }
+
     /// One pass of the clock hand: lowers the credits, and passes the entries without any to `evict`.
     pub fn age_entries(&mut self, mut evict: impl FnMut(CacheEntry)) {
         for way in 0..WAY_COUNT {

@@ -133,6 +133,13 @@ impl SetTable {
         (index < self.set_count.load(Acquire)).then(|| self.get_set(index).0.lock())
     }
 
+    /// Removes the entries that `is_removed` selects. It visits all sets.
+    pub fn remove_entries(&self, is_removed: impl Fn(&CacheEntry) -> bool) {
+        for mut set in (0..).map_while(|index| self.lock_set_at(index)) {
+            set.remove_entries(&is_removed, |entry| self.record_removal(&entry));
+        }
+    }
+
     /// Splits the next set if the sets are too full. The caller must hold no set.
     pub fn grow_if_needed(&self) {
         let is_needed =

@@ -98,3 +98,25 @@ fn voter_with_an_empty_page_cache_loads_the_rows_that_commits_read() {
 
     assert!(count_cache_hits(&voter, READ_INDEXES) >= READ_INDEXES.len() as u64);
 }
+
+#[test]
+fn promoted_voter_with_an_empty_page_cache_evicts_only_its_cached_scans() {
+    let Some([_primary, voter, _other]) = start_cluster() else {
+        return;
+    };
+    count_cache_hits(&voter, READ_INDEXES);
+    let mut client = voter.connect();
+    let initial_bytes = client.get_info_number("row_cache_bytes");
+    evict_table_files(&voter);
+
+    client.execute("DB.PROMOTE");
+
+    let scan_bytes = READ_INDEXES.len() as u64 * 10 * 100;
+    wait_until("the scans are evicted", || {
+        client.get_info_number("row_cache_bytes") <= initial_bytes - scan_bytes
+    });
+    assert_eq!(
+        count_cache_hits(&voter, READ_INDEXES),
+        READ_INDEXES.len() as u64
+    );
+}
