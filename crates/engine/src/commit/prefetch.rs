@@ -246,7 +246,7 @@ impl CommitBatch {
     }
 
     #[inline]
-    fn prefetch_id(&self, commit_index: Option<usize>, ids: &CommitIdReader) {
+    fn prefetch_id(&self, commit_index: Option<usize>, ids: &CommitIdReader<'_>) {
         if let Some(id) = commit_index.and_then(|index| self.commits[index].id.as_ref()) {
             ids.prefetch_id(id.get_key(&self.arena), || id.get_conflict_key(&self.arena));
             issue_deferred_prefetches();
@@ -258,7 +258,7 @@ impl CommitBatch {
         &mut self,
         row_result: Result<(), LoadError>,
         commit_indexes: impl IntoIterator<Item = usize>,
-        ids: &CommitIdReader,
+        ids: &CommitIdReader<'_>,
         io_mode: IoMode,
     ) -> Result<(), LoadError> {
         let mut misses = match row_result {

@@ -16,6 +16,7 @@
 //! - A part of a generation leaves memory only once a published view has it.
 //! - A generation is dropped only once the sequencer can see that all its ids have expired.
 
+mod conflict_lsns;
 mod filter;
 mod generation;
 mod index;
@@ -37,6 +38,7 @@ use waybill_vfs::StorageError;
 use waybill_wal::Lsn;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use self::conflict_lsns::ConflictLsns;
 use self::generation::Generation;
 use self::index::Slots;
 pub(crate) use self::record::IdRecord;
@@ -81,8 +83,7 @@ pub(crate) struct CommitIds {
     generations: ArcSwap<Vec<Generation>>,
     /// The ids of commits below this LSN have expired.
     expiry_lsn: AtomicU64,
-    /// Above the LSN of every conflict that is in the index.
-    conflict_end_lsn: AtomicU64,
+    conflict_lsns: ConflictLsns,
     budget_bytes: u64,
     /// The size of the generation that the writer fills or is about to, whichever is larger.
     peak_segment_count: AtomicUsize,
@@ -103,19 +104,15 @@ enum NextSlots {
 impl CommitIds {
     /// Returns a reader that finds all ids of the views that were taken before this call.
     #[inline]
-    pub fn open_reader(&self) -> CommitIdReader {
+    pub fn open_reader(&self) -> CommitIdReader<'_> {
         // The view is second, so that it has the parts that these generations lack.
         let generations = self.generations.load();
         let view = self.store.load_view();
-        let end_lsn = self.conflict_end_lsn.load(SeqCst);
-        let conflict_generation_count = match end_lsn > self.get_expiry_lsn().max(1) {
-            true => generations.partition_point(|generation| generation.first_lsn < end_lsn),
-            false => 0,
-        };
         CommitIdReader {
             generations,
             view,
-            conflict_generation_count,
+            conflict_lsns: &self.conflict_lsns,
+            expiry_lsn: self.get_expiry_lsn(),
         }
     }
 
@@ -261,14 +258,14 @@ impl CommitIds {
 }
 
 /// Looks up ids. For short use.
-pub(crate) struct CommitIdReader {
+pub(crate) struct CommitIdReader<'a> {
     generations: Guard<Arc<Vec<Generation>>>,
     view: Guard<Arc<View>>,
-    /// The number of the oldest generations that can have an unexpired conflict.
-    conflict_generation_count: usize,
+    conflict_lsns: &'a ConflictLsns,
+    expiry_lsn: Lsn,
 }
 
-impl CommitIdReader {
+impl CommitIdReader<'_> {
     /// Appends the values that the commit at `lsn`, whose id this reader has found, has returned.
     pub fn read_returned_values(
         &self,
@@ -288,8 +285,7 @@ impl CommitIdReader {
     #[inline]
     pub fn prefetch_id(&self, key: &IdKey, get_conflict_key: impl FnOnce() -> IdKey) {
         (self.generations.iter()).for_each(|generation| generation.prefetch_id(key));
-        if let generations @ [_, ..] = self.get_conflict_generations() {
-            let key = get_conflict_key();
+        if let Some((key, generations)) = self.locate_conflict(get_conflict_key) {
             (generations.iter()).for_each(|generation| generation.prefetch_id(&key));
         }
     }
@@ -310,15 +306,18 @@ impl CommitIdReader {
         get_key: impl FnOnce() -> IdKey,
         mode: IoMode,
     ) -> Result<Option<IdRecord>, ReadError> {
-        match self.get_conflict_generations() {
-            [] => Ok(None),
-            generations => self.find_last_record(generations, &get_key(), mode),
+        match self.locate_conflict(get_key) {
+            None => Ok(None),
+            Some((key, generations)) => self.find_last_record(generations, &key, mode),
         }
     }
 
+    /// Returns the key of a conflict and the generations that can have it, unless it is absent or expired.
     #[inline]
-    fn get_conflict_generations(&self) -> &[Generation] {
-        &self.generations[..self.conflict_generation_count]
+    fn locate_conflict(&self, get_key: impl FnOnce() -> IdKey) -> Option<(IdKey, &[Generation])> {
+        let (key, end_lsn) = (self.conflict_lsns).find_end_lsn(get_key, self.expiry_lsn.max(1))?;
+        let count = (self.generations).partition_point(|generation| generation.first_lsn < end_lsn);
+        Some((key, &self.generations[..count]))
     }
 
     #[inline]

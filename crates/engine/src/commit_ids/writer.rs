@@ -11,6 +11,7 @@ use waybill_store::{EntryValue, KeyPrefix, RowWrite, Store, StoreWriter, TableId
 use waybill_vfs::StorageError;
 use waybill_wal::Lsn;
 
+use super::conflict_lsns::ConflictLsns;
 use super::generation::{Generation, GenerationBuilder};
 use super::index::{IDS_PER_SEGMENT, Slots};
 use super::record::{self, IdRecord, MAX_ROW_LSN_OFFSET};
@@ -74,7 +75,7 @@ impl CommitIdWriter {
             store: store.clone(),
             generations: Arc::new(generations).into(),
             expiry_lsn: 0.into(),
-            conflict_end_lsn: (view.get_lsn() + 1).into(),
+            conflict_lsns: ConflictLsns::new(view.get_lsn() + 1, budget_bytes),
             budget_bytes,
             peak_segment_count: 0.into(),
             next_slots: NextSlots::NotRequested.into(),
@@ -147,9 +148,10 @@ impl CommitIdWriter {
         operation_index: u64,
         lsn: Lsn,
     ) {
-        self.shared.conflict_end_lsn.store(lsn + 1, SeqCst);
+        let key = get_conflict_key(id_key, fingerprint);
+        self.shared.conflict_lsns.record_conflict(&key, lsn);
         self.unwritten_records.push(IdRecord {
-            key: get_conflict_key(id_key, fingerprint),
+            key,
             fingerprint: operation_index.to_le_bytes(),
             lsn,
         });
