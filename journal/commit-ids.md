@@ -24,6 +24,8 @@ checkpoints, re-seeds, backups, the scrub, expiry and cold reads already handle.
 The index is split by what a lookup needs. Tags alone answer "new id", so only they stay in memory. A false match has a probability of about 30/65,536 per generation and costs a read of the locators.
 Six more bits in the locator spare 63 of 64 of those the read of the record. Tags beyond the budget are read like any row, which is slower and still exact.
 
+[A filter](commit-id-filters.md) has since replaced the tags of a stored generation in memory.
+
 Three things keep replay from stalling. A full generation is stored over the next eighth of a generation, not in one step of 120 MB. The next one
 is allocated and faulted in by a background stage. And the same stage frees and loads tags.
 

@@ -115,6 +115,9 @@ Syncs of 1 s each reached that trigger only after 3 s, because it needs three of
 On five machines, the imports of a preload (200 to 430 MB/s of flushes and merges on each node) reached that trigger, the probe passed, and the resignation aborted the import. Lag had been 3 to 42 ms.
 So while an import is open, and for 6 s after it, syncs must have been slow for 6 s. Without imports a wrong resignation costs about 70 ms, and the trigger stays short. The preload was not repeated on such machines.
 
+In the second run of [the peak hour](peak-hour.md), a primary resigned after a stall of about 2 s, and its successor served 155 ms later. The slowest commit of that window took 2.7 s.
+The commit of 7 s, which we had blamed on it, was 20 s earlier, while the caches were cold. It fits the [starved connections](resumed-prefetch.md#connections-that-starved) of that build.
+
 Followers whose disks cannot pass the probe even when healthy never get the role this way. Syncs below 50 ms never count as slow.
 
 ## A link that is slower than the log

@@ -1,0 +1,45 @@
+# Admission of commits in an overload
+
+## Problem
+
+After a failover in [the peak hour](peak-hour.md), the new primary stayed at 126,000 commits/s, although the former one had held 150,000 with two idle cores. With a backlog, 3,000 connections send 16 commits each, and the primary took all 48,000 at once.
+
+| Per commit, from that run's counters | Keeping up | Overloaded |
+|---|--:|--:|
+| I/O threads, µs | 11.3 | 16 to 20 |
+| Sequencer; inserts, µs | 2.3; 2.4 | 2.4 to 3.0; 2.6 to 3.1 |
+| Disk reads | 0.075 to 0.1 | 0.18 to 0.37 |
+| Row cache, MiB | 290 to 400 | 195 to 290 |
+
+A lone primary in a closed loop showed where they wait. It held 96 MB of connection buffers, and a typical commit spent 200 ms between its prefetch and the sequencer, which a merge backlog had slowed.
+Such a commit holds its rows and its effects. The sequencer retains all later writes for it, and repeats its operations. A cold one may fill the row cache only if nothing has written to the row's set since its view.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A window on the commits without an outcome | Not built. It must cover the round trip to the quorum, which is 12,000 commits at 80 ms, so it would need a controller |
+| A queue whose head waits for room, as [users have](fair-sharing.md) | Not built. Each hand-over is a wake-up on another thread, and 20,000 per second do not fit in series |
+| Waiting before the socket is read | Not built. A TLS stream cannot tell that it is readable without reading. The buffer shrinks to its contents instead |
+| Pausing imports | Not built. By estimate an import per minute takes 0.1 cores, and holds its staging memory for longer when it is slowed |
+| A higher priority for late merges | Not built. Probing 60 runs took 5% of the CPU time, so half of the runs would save about 2% |
+| Reading only a row's patch, or logging `INCR` as an operand | Not built. `UPDATE` must know that the row exists and how long it is, and the choice between a patch and a whole row needs all of it. A warm primary reads only 1 to 1.3 blocks per miss |
+| **A permit per batch, held while it waits for the disk or for a sequencer that is behind** | Chosen. A primary that keeps up takes one only for a cold batch |
+
+The sequencer counts as behind from 1,024 queued batches until its queue is next empty. Without that hysteresis the queue would settle at 1,024 batches of 16 commits.
+
+## Result
+
+A lone primary on 6 cores of a busy machine: 14 million shipments, 7 to 8 GB, a cgroup of 1,250 MiB, `--mix recent`, and a closed loop of 3,000 connections with 16 commits each. Each run starts with empty caches. One run each, and the host's load varied.
+
+| Build | Thousand commits/s in each 10 s | Row cache after 40 s, MiB | Memory without caches, filters, memtables and ids, MiB |
+|---|---|--:|--:|
+| Before | 138, 155, 144, 193 | 244 | 436 |
+| [Filters of ids](commit-id-filters.md), 24 generations, and 128 permits | 79, 84, 92, 111 | 237 | 323 |
+| The same with 512 permits | 114, 138, 159, 156 | 289 | 378 |
+| The same without a limit | 110, 113, 113, 172 | 219 | 438 |
+
+**128 permits were too few.** They left a third of the cores idle, because a permit is also held while its threads wait for a core. With 512 the gain is about 60 MiB. The rates differ by no more than the host did.
+
+With all changes, the same primary started cold under an open loop of 150,000 commits/s. Its backlog peaked at 5.7 s after 20 s, it worked that off at 175,000 to 185,000/s, and it kept up from the 50th second on.
+Row cache misses fell from 30,000/s to 8,200, of which 7,500 are the commits that go to any shipment.
