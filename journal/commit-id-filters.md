@@ -45,6 +45,8 @@ So 108 MiB cost about 0.5 µs per commit, and 0.6% more cold commits. A generati
 
 Building takes 50 to 80 ns per id, so 5 to 7 s after a restart. The tags load about 20 times as fast, and the row cache is still empty then. So they load first, and the filters replace them one by one.
 
+With k = 1, the followers without a vote had held the tags too. Under a limit below 2 GiB they now hold no filter, which gives their row caches another 128 MiB.
+
 **Wrong guesses.** That small generations were nearly free: a probe takes 60 to 70 ns even when it is prefetched, and 24 of them, with the doubling below, took 13% of a primary's CPU time.
 And that the filters lacked huge pages: aligning their mappings changed nothing.
 

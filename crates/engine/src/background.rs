@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -63,6 +63,7 @@ pub(crate) struct Background {
     scrub: Mutex<Scrub>,
     next_file_check_time: Mutex<Duration>,
     file_check_count: AtomicUsize,
+    has_vote: AtomicBool,
 }
 
 impl Background {
@@ -89,6 +90,7 @@ impl Background {
             scrub: Mutex::new(scrub),
             next_file_check_time: Mutex::new(now),
             file_check_count: AtomicUsize::new(0),
+            has_vote: AtomicBool::new(true),
         }
     }
 }
@@ -138,11 +140,16 @@ impl Database {
         self.run_with_reserve(|| self.store.run_compaction(), || true)
     }
 
+    /// Tells whether this node is a voter, which keeps the filters of the commit ids in memory.
+    pub fn set_has_vote(&self, has_vote: bool) {
+        self.background.has_vote.store(has_vote, Relaxed);
+    }
+
     pub(crate) fn run_id_maintenance(&self) -> Result<bool, StorageError> {
-        // An asynchronous follower looks up no id before an operator promotes it. With little memory,
-        // its reads need the space more, and loading the tags then takes well under a second.
+        // Only a synchronous voter is elected without an operator. With little memory, the reads of
+        // another follower need the space more, and loading the tags takes about a second.
         let holds_filters = !self.is_follower()
-            || self.is_synchronous()
+            || (self.is_synchronous() && self.background.has_vote.load(Relaxed))
             || self.options.get_memory_plan().is_large();
         self.commit_ids.run_maintenance(holds_filters)
     }

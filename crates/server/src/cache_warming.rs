@@ -118,9 +118,10 @@ pub async fn mirror_primary_cache(context: &ServerContext, connector: &Connector
     loop {
         sleep(STANDBY_INTERVAL).await;
         let status = context.node.get_status();
-        let has_vote = (status.membership.as_ref()).is_some_and(|set| set.has_vote(status.node_id));
         let database = (context.node.get_database())
-            .filter(|database| status.role == Role::Follower && has_vote && needs_disk(database))
+            .filter(|database| {
+                status.role == Role::Follower && has_vote(&status) && needs_disk(database)
+            })
             .map(|database| Arc::downgrade(&database));
         let Some(database) = database else { continue };
         let mut pass = Pass::new(context, database);
@@ -136,23 +137,30 @@ pub async fn mirror_primary_cache(context: &ServerContext, connector: &Connector
     }
 }
 
-/// Frees the row cache of a new primary for the rows of its commits. Readers have moved to the followers,
-/// and a full cache would admit each of those rows only after two misses.
-pub async fn evict_scans_after_promotions(context: &ServerContext) -> Infallible {
+/// Tells the database whether it has a vote, and frees the row cache of a new primary for the rows of its
+/// commits. Readers move to the followers, and a full cache would admit each row only after two misses.
+pub async fn adapt_memory_to_role(context: &ServerContext) -> Infallible {
     let mut previous_role = context.node.get_status().role;
     loop {
         sleep(POLL_INTERVAL).await;
-        let role = context.node.get_status().role;
-        if (std::mem::replace(&mut previous_role, role), role) == (Role::Follower, Role::Primary)
-            && let Some(database) = context
-                .node
-                .get_database()
-                .filter(|database| needs_disk(database))
-        {
+        let status = context.node.get_status();
+        let Some(database) = context.node.get_database() else {
+            continue;
+        };
+        database.set_has_vote(has_vote(&status));
+        let roles = (
+            std::mem::replace(&mut previous_role, status.role),
+            status.role,
+        );
+        if roles == (Role::Follower, Role::Primary) && needs_disk(&database) {
             let eviction = spawn_blocking(move || database.get_view().evict_cached_scans());
             eviction.await.expect("the eviction of scans has panicked");
         }
     }
+}
+
+fn has_vote(status: &NodeStatus) -> bool {
+    (status.membership.as_ref()).is_some_and(|membership| membership.has_vote(status.node_id))
 }
 
 /// Returns a connection to the peer whose cache best shows what clients read from a follower.

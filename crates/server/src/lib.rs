@@ -240,7 +240,7 @@ pub fn run_server(mut options: ServeOptions, hooks: ServerHooks) -> Result<(), S
             never = context.sentinel.run_tasks(&context, &connector) => match never {},
             never = cache_warming::warm_up_databases(&context, &connector) => match never {},
             never = cache_warming::mirror_primary_cache(&context, &connector) => match never {},
-            never = cache_warming::evict_scans_after_promotions(&context) => match never {},
+            never = cache_warming::adapt_memory_to_role(&context) => match never {},
             never = govern_memory(&node, memory_plan, hooks.release_free_heap) => match never {},
             error = node.wait_for_failure() => Err(error.into()),
             _ = interrupt.recv() => Ok(()),

@@ -109,7 +109,8 @@ fn promoted_voter_with_an_empty_page_cache_evicts_only_its_cached_scans() {
     let initial_bytes = client.get_info_number("row_cache_bytes");
     evict_table_files(&voter);
 
-    client.execute("DB.PROMOTE");
+    client.execute("CLUSTER.PROMOTE");
+    assert_eq!(client.get_info("role"), "primary");
 
     let scan_bytes = READ_INDEXES.len() as u64 * 10 * 100;
     wait_until("the scans are evicted", || {
@@ -119,4 +120,30 @@ fn promoted_voter_with_an_empty_page_cache_evicts_only_its_cached_scans() {
         count_cache_hits(&voter, READ_INDEXES),
         READ_INDEXES.len() as u64
     );
+}
+
+#[test]
+fn small_follower_loads_the_filters_of_commit_ids_once_it_is_a_voter() {
+    const OPTIONS: &str = "--test-memory-limit 64MiB";
+    let primary = Node::create_primary(OPTIONS);
+    let followers =
+        [(); 3].map(|()| Node::create_follower_on(Disk::create_plain(), &primary.address, OPTIONS));
+    let (mut client, mut last_lsn) = (primary.connect(), 0);
+    for batch_index in 0..20 {
+        let commits = (0..500).map(|index| format!("COMMIT {batch_index}/{index} DELETE t a"));
+        let commits = Vec::from_iter(commits);
+        client.send(&Vec::from_iter(commits.iter().map(String::as_str)));
+        for _ in commits {
+            last_lsn = client.receive().parse().unwrap();
+        }
+    }
+    let mut observer = followers[2].connect();
+    observer.execute(&format!("READ MINLSN {last_lsn} GET t a"));
+    let initial_bytes = observer.get_info_number("commit_id_index_bytes");
+
+    client.execute_for_number(&format!("CLUSTER.ADD {}", followers[2].address));
+
+    wait_until("the new voter has loaded the filters", || {
+        observer.get_info_number("commit_id_index_bytes") > initial_bytes
+    });
 }
