@@ -116,10 +116,14 @@ fn promoted_voter_with_an_empty_page_cache_evicts_only_its_cached_scans() {
     wait_until("the scans are evicted", || {
         client.get_info_number("row_cache_bytes") <= initial_bytes - scan_bytes
     });
-    assert_eq!(
-        count_cache_hits(&voter, READ_INDEXES),
-        READ_INDEXES.len() as u64
-    );
+    let miss_count = client.get_info_number("row_cache_miss_count");
+    for index in READ_INDEXES {
+        assert_contains(
+            &client.execute(&format!("READ GET t {index}/00001")),
+            "00001",
+        );
+    }
+    assert_eq!(client.get_info_number("row_cache_miss_count"), miss_count);
 }
 
 #[test]
