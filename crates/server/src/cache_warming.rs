@@ -42,6 +42,8 @@ struct PassLimits {
     page_delay: Duration,
     /// The pass ends once it has loaded this fraction of the row cache's capacity.
     capacity_divisor: u64,
+    /// Whether the pass pauses while the node refuses reads. Otherwise it ends.
+    outlasts_overload: bool,
 }
 
 const WARM_UP_LIMITS: PassLimits = PassLimits {
@@ -49,6 +51,7 @@ const WARM_UP_LIMITS: PassLimits = PassLimits {
     cold_batch_delay: Duration::ZERO,
     page_delay: Duration::ZERO,
     capacity_divisor: 1,
+    outlasts_overload: false,
 };
 /// At most 4,000 cold and 40,000 cached queries per second.
 const STANDBY_LIMITS: PassLimits = PassLimits {
@@ -56,6 +59,7 @@ const STANDBY_LIMITS: PassLimits = PassLimits {
     cold_batch_delay: Duration::from_millis(1),
     page_delay: Duration::from_millis(50),
     capacity_divisor: 4,
+    outlasts_overload: true,
 };
 
 /// The last database that was examined, and whether its warm-up is pending.
@@ -114,9 +118,10 @@ pub async fn mirror_primary_cache(context: &ServerContext, connector: &Connector
     loop {
         sleep(STANDBY_INTERVAL).await;
         let status = context.node.get_status();
-        let has_vote = (status.membership.as_ref()).is_some_and(|set| set.has_vote(status.node_id));
         let database = (context.node.get_database())
-            .filter(|database| status.role == Role::Follower && has_vote && needs_disk(database))
+            .filter(|database| {
+                status.role == Role::Follower && has_vote(&status) && needs_disk(database)
+            })
             .map(|database| Arc::downgrade(&database));
         let Some(database) = database else { continue };
         let mut pass = Pass::new(context, database);
@@ -130,6 +135,32 @@ pub async fn mirror_primary_cache(context: &ServerContext, connector: &Connector
             "loaded the primary's cached queries"
         );
     }
+}
+
+/// Tells the database whether it has a vote, and frees the row cache of a new primary for the rows of its
+/// commits. Readers move to the followers, and a full cache would admit each row only after two misses.
+pub async fn adapt_memory_to_role(context: &ServerContext) -> Infallible {
+    let mut previous_role = context.node.get_status().role;
+    loop {
+        sleep(POLL_INTERVAL).await;
+        let status = context.node.get_status();
+        let Some(database) = context.node.get_database() else {
+            continue;
+        };
+        database.set_has_vote(has_vote(&status));
+        let roles = (
+            std::mem::replace(&mut previous_role, status.role),
+            status.role,
+        );
+        if roles == (Role::Follower, Role::Primary) && needs_disk(&database) {
+            let eviction = spawn_blocking(move || database.get_view().evict_cached_scans());
+            eviction.await.expect("the eviction of scans has panicked");
+        }
+    }
+}
+
+fn has_vote(status: &NodeStatus) -> bool {
+    (status.membership.as_ref()).is_some_and(|membership| membership.has_vote(status.node_id))
 }
 
 /// Returns a connection to the peer whose cache best shows what clients read from a follower.
@@ -226,6 +257,10 @@ impl<'a> Pass<'a> {
             drop(results);
             self.query_count += queries.len();
             cursor = next_cursor.into_u64()?;
+            // A pass that started over after each overload would never reach the less used queries.
+            while self.context.read_admission.is_overloaded() && limits.outlasts_overload {
+                sleep(POLL_INTERVAL).await;
+            }
             if cursor == 0 || !self.may_continue(loaded_bytes * limits.capacity_divisor) {
                 return Ok(());
             }

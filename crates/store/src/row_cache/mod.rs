@@ -12,7 +12,9 @@ mod entry;
 mod heap;
 mod key_filter;
 mod listing;
+mod old_versions;
 mod reads;
+mod rows;
 mod set;
 mod set_table;
 mod shared_slot;
@@ -31,9 +33,9 @@ use self::entry::{EntryKey, EntryKind};
 pub(crate) use self::key_filter::{KeyFilter, StagedFilters};
 pub use self::listing::CachedQuery;
 pub use self::reads::CachedRows;
-pub(crate) use self::reads::{Fill, Probe};
+pub(crate) use self::reads::{Fill, Probe, ReadPosition};
 use self::set_table::{SetGuard, SetTable};
-use crate::{KeyPrefix, TableId, TableOptions};
+use crate::{KeyPrefix, SequenceNumber, TableId, TableOptions};
 
 /// The bulk changes of all tables, and the filter of one staged table, may each take this fraction of
 /// the capacity on top of it. All staged filters together may take twice as much.
@@ -63,6 +65,8 @@ struct Counters {
 pub(crate) struct RowCache {
     sets: SetTable,
     operator: &'static dyn MergeOperator,
+    /// The sequence number of the current view.
+    published_sequence: AtomicU64,
     /// The memory of the changes in all logs.
     change_bytes: Arc<AtomicU64>,
     /// The memory of all [`StagedFilters`].
@@ -75,6 +79,7 @@ impl RowCache {
         Arc::new(Self {
             sets: SetTable::new(capacity_bytes),
             operator,
+            published_sequence: AtomicU64::new(0),
             change_bytes: Arc::default(),
             staged_filter_bytes: Arc::default(),
             counters: Default::default(),
@@ -88,6 +93,7 @@ impl RowCache {
             id,
             key_prefix: options.key_prefix,
             is_enabled: !options.expires,
+            expiry_lsn: AtomicU64::new(0),
             row_changes: ChangeLog::default(),
             prefix_changes: ChangeLog::default(),
         })
@@ -96,6 +102,11 @@ impl RowCache {
     /// See [`SetTable::set_capacity`].
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.sets.set_capacity(capacity_bytes);
+    }
+
+    /// Lets the writer drop the [old versions](old_versions) that precede the view with `sequence`.
+    pub fn record_publication(&self, sequence: SequenceNumber) {
+        self.published_sequence.store(sequence.0, Relaxed);
     }
 
     pub fn get_statistics(&self) -> RowCacheStatistics {
@@ -150,6 +161,8 @@ pub(crate) struct TableCache {
     key_prefix: KeyPrefix,
     /// `false` if the rows can disappear without a write.
     is_enabled: bool,
+    /// The last one that the writer has set since the store was opened, or 0. Only the writer uses it.
+    expiry_lsn: AtomicU64,
     row_changes: ChangeLog,
     prefix_changes: ChangeLog,
 }

@@ -6,31 +6,39 @@
 use std::ops::ControlFlow;
 use std::sync::atomic::Ordering::Relaxed;
 
-use smallvec::SmallVec;
 use waybill_prefetch::interleave::yield_after_prefetch;
 
 use super::TableCache;
-use super::entry::{CacheEntry, CachedRow, EntryBuilder, EntryKey, EntryKind};
+use super::entry::{CacheEntry, EntryBuilder, EntryKey, EntryKind};
 use crate::{ScanOptions, SequenceNumber};
 
 pub(crate) enum Probe<'a> {
-    Hit(CacheEntry),
+    Hit(CachedRows),
     Miss(Fill<'a>),
     /// No entry can answer the query.
     Uncacheable,
 }
 
-/// The result of a scan that the row cache has answered.
+/// What an entry must match in the view of a reader.
+#[derive(Clone, Copy)]
+pub(crate) struct ReadPosition {
+    pub sequence: SequenceNumber,
+    /// That of the table.
+    pub expiry_lsn: u64,
+}
+
+/// The result of a query that the row cache has answered.
 pub struct CachedRows {
     entry: CacheEntry,
     row_count: usize,
+    expiry_lsn: u64,
 }
 
 impl CachedRows {
+    /// Returns the entry of a lookup, unless its row is deleted or expired.
     #[inline]
-    pub(crate) fn new(entry: CacheEntry, limit: usize) -> Self {
-        let row_count = entry.get_row_count().min(limit);
-        Self { entry, row_count }
+    pub(crate) fn into_row_entry(self) -> Option<CacheEntry> {
+        (self.row_count > 0).then_some(self.entry)
     }
 
     /// Returns the number of rows.
@@ -45,16 +53,14 @@ impl CachedRows {
         &self,
         mut visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<B>,
     ) -> ControlFlow<B> {
-        let name = self.entry.get_name();
-        let mut key = SmallVec::<[u8; 128]>::from_slice(name);
-        self.entry
-            .iter_rows()
-            .take(self.row_count)
-            .try_for_each(|row| {
-                key.resize(name.len() + row.suffix.len(), 0);
-                key[name.len()..].copy_from_slice(row.suffix);
-                visit(&key, row.version, row.value)
-            })
+        let mut remaining_count = self.row_count;
+        self.entry.visit_rows(|key, version, value| {
+            if version < self.expiry_lsn || remaining_count == 0 {
+                return ControlFlow::Continue(());
+            }
+            remaining_count -= 1;
+            visit(key, version, value)
+        })
     }
 }
 
@@ -67,18 +73,18 @@ pub(crate) struct Fill<'a> {
     /// Whether the set has had or has refused this entry a short time ago.
     is_repeated: bool,
     /// Created by [`Fill::begin`] if the entry is admitted.
-    builder: Option<EntryBuilder>,
+    builder: Option<Box<EntryBuilder>>,
 }
 
 impl TableCache {
-    /// Searches the row of `key` in the view with `sequence`, as an interleaved lookup.
+    /// Searches the row of `key` in the view at `position`, as an interleaved lookup.
     #[inline]
     pub fn find_row<'a>(
         &'a self,
         key: &'a [u8],
-        sequence: SequenceNumber,
+        position: ReadPosition,
     ) -> impl Future<Output = Probe<'a>> {
-        self.find_entry(EntryKind::Row, Some(key), 1, sequence)
+        self.find_entry(EntryKind::Row, Some(key), 1, position)
     }
 
     /// As [`Self::find_row`] for a scan. Only the scans of a whole prefix are cached.
@@ -86,7 +92,7 @@ impl TableCache {
     pub fn find_scan<'a>(
         &'a self,
         scan: ScanOptions<'a>,
-        sequence: SequenceNumber,
+        position: ReadPosition,
     ) -> impl Future<Output = Probe<'a>> {
         let prefix = self
             .key_prefix
@@ -99,7 +105,7 @@ impl TableCache {
             true => EntryKind::ReversePrefix,
             false => EntryKind::ForwardPrefix,
         };
-        self.find_entry(kind, prefix, scan.limit, sequence)
+        self.find_entry(kind, prefix, scan.limit, position)
     }
 
     async fn find_entry<'a>(
@@ -107,8 +113,9 @@ impl TableCache {
         kind: EntryKind,
         name: Option<&'a [u8]>,
         limit: usize,
-        view_sequence: SequenceNumber,
+        position: ReadPosition,
     ) -> Probe<'a> {
+        let (view_sequence, expiry_lsn) = (position.sequence, position.expiry_lsn);
         let Some(name) = name.filter(|_| self.is_enabled) else {
             return Probe::Uncacheable;
         };
@@ -141,11 +148,22 @@ impl TableCache {
         };
         guard.set.record_hit(way);
         let entry = guard.set.get_entry(way);
-        if entry.get_header().min_sequence > view_sequence || !entry.covers_limit(limit) {
+        let entry = match entry.get_header().min_sequence <= view_sequence {
+            true => Some(entry),
+            false => {
+                (guard.set.old_versions.get_or_insert_default()).find_entry(&key, view_sequence)
+            }
+        };
+        let row_count = entry.and_then(|entry| entry.count_rows(limit, expiry_lsn));
+        let Some((entry, row_count)) = entry.zip(row_count) else {
             return create_miss(true);
-        }
+        };
         self.shared.get_counters().hit_count.fetch_add(1, Relaxed);
-        Probe::Hit(entry.clone())
+        Probe::Hit(CachedRows {
+            entry: entry.clone(),
+            row_count,
+            expiry_lsn,
+        })
     }
 }
 
@@ -153,19 +171,14 @@ impl Fill<'_> {
     /// Decides whether the entry is admitted. Must precede its rows.
     pub fn begin(&mut self) {
         if self.is_repeated || !self.cache.shared.sets.is_full() {
-            self.builder = Some(EntryBuilder::new(self.key.name, self.limit));
+            self.builder = Some(EntryBuilder::new(self.key.name, self.limit).into());
         }
     }
 
     #[inline]
     pub fn add_row(&mut self, key: &[u8], version: u64, value: &[u8]) {
         if let Some(builder) = &mut self.builder {
-            let suffix = &key[self.key.name.len()..];
-            builder.add_row(CachedRow {
-                suffix,
-                version,
-                value,
-            });
+            builder.add_row(key, version, value);
         }
     }
 

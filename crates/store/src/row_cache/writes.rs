@@ -1,12 +1,13 @@
 //! How the writer keeps the entries current. Each call must precede the publication of its change.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use arrayvec::ArrayVec;
-use waybill_entry::FoldedEntry;
 use waybill_memtable::Entry;
 use waybill_prefetch::issue_deferred_prefetches;
 
 use super::change_log::{BulkChange, ChangeLog, RetainedChange};
-use super::entry::{EntryKey, EntryKind};
+use super::entry::{EntryEditor, EntryKey, EntryKind};
 use super::{KeyFilter, TableCache};
 use crate::SequenceNumber;
 
@@ -15,7 +16,7 @@ const BATCH_LENGTH: usize = 16;
 const PREFIX_KINDS: [EntryKind; 2] = [EntryKind::ForwardPrefix, EntryKind::ReversePrefix];
 
 impl TableCache {
-    /// Applies `writes`, which are in the order of their sequence numbers.
+    /// Applies `writes`, which are in the order of their sequence numbers. No view lies between them.
     pub fn apply_writes(&self, writes: &[Entry<'_>]) {
         self.apply_to_kinds(writes, &[EntryKind::Row], Some);
         self.apply_to_kinds(writes, &PREFIX_KINDS, |key| {
@@ -37,7 +38,10 @@ impl TableCache {
         {
             return;
         }
-        let (sets, mut folded) = (&self.shared.sets, FoldedEntry::default());
+        let sets = &self.shared.sets;
+        let mut editor = EntryEditor::new(self.shared.operator, self.expiry_lsn.load(Relaxed));
+        let first_sequence = writes[0].sequence_number;
+        let published_sequence = SequenceNumber(self.shared.published_sequence.load(Relaxed));
         for batch in writes.chunks(BATCH_LENGTH) {
             let mut targets = ArrayVec::<_, BATCH_LENGTH>::new();
             for write in batch {
@@ -51,6 +55,7 @@ impl TableCache {
             targets.retain(|(key, write)| {
                 let mut guard = sets.lock_set(key.hash);
                 guard.set.record_write(write.sequence_number);
+                sets.remove_old_versions(&mut guard.set, published_sequence);
                 guard.set.prefetch_entries(key.hash)
             });
             issue_deferred_prefetches();
@@ -58,9 +63,8 @@ impl TableCache {
                 let mut guard = sets.lock_set(key.hash);
                 for &kind in kinds {
                     if let Some(way) = self.find_valid_way(&mut guard, &EntryKey { kind, ..key }) {
-                        guard.update_entry(way, |entry| {
-                            entry.apply_write(write, self.shared.operator, &mut folded)
-                        });
+                        guard.keep_old_version(way, first_sequence);
+                        guard.update_entry(way, |entry| entry.apply_write(write, &mut editor));
                     }
                 }
             }
@@ -84,9 +88,11 @@ impl TableCache {
         }
     }
 
-    /// Invalidates the entries that have a row with a version below `expiry_lsn`.
+    /// Later fills lack the rows with a version below `expiry_lsn`, which older views still have.
     pub fn expire_rows(&self, expiry_lsn: u64, sequence: SequenceNumber) {
-        self.add_table_change(BulkChange::Expiry { expiry_lsn }, sequence);
+        self.expiry_lsn.store(expiry_lsn, Relaxed);
+        self.row_changes.record_sequence(sequence);
+        self.prefix_changes.record_sequence(sequence);
     }
 
     /// Invalidates the entries that `filter` admits.
