@@ -29,6 +29,7 @@ WARM_UP_S = 1
 # The first change of a page after a checkpoint logs the whole page, so uniform commits change all
 # pages once. Skewed commits then create the events that reads find.
 POSTGRES_WARM_UPS_S = {"uniform": 10, "skewed-shipments": 20}
+READ_FIGURES = {"ledger_load", "peak_reads"}
 # A cluster is recreated before a run that starts with less free disk space.
 MIN_FREE_BYTES = 10 << 30
 
@@ -57,6 +58,8 @@ class Session:
         if self.cluster.system == "postgres":
             self.cluster.assign_primary_cpus(has_reads=False)
             for mix, duration_s in POSTGRES_WARM_UPS_S.items():
+                if mix != "uniform" and not READ_FIGURES.intersection(self.options.figures):
+                    continue
                 arguments = ["run", "--mix", mix, "--duration", duration_s, "--warm-up", 0]
                 self.run_ledgerbench(arguments, duration_s=duration_s)
 
