@@ -1,0 +1,72 @@
+# The CPU time of a commit with thousands of connections
+
+## Problem
+
+The primary spent 25 to 28 µs per commit at 150,000/s from 300 connections, as in `13509e9`, and more from 3,000. With 3,000, nearly every commit has its own receive, send and poll.
+The expectation was that batching those, with io_uring or with fewer and fuller turns, would remove a large part. **It does not: all changes together saved about 3%.**
+
+## Method
+
+Whole runs cannot show a gain of 1%. On a 32-core VM, the same binary took 24 and 35 µs in its I/O threads in two runs without steal time.
+
+So a temporary thread switched each change on or off every 25 ms, by one bit of a hash of the time. `perf record -k monotonic` sampled the nodes, and a least-squares fit over 600 intervals gave each change's own effect.
+One run of 15 s then measures ten changes to ±0.2 µs, also on a busy machine. It does not show effects that take longer than an interval, such as a thread that the scaler stops.
+The commits "Switch ten changes of the commit path on and off every 25 ms, for a paired profile" and "Prototype the batching of small replies with io_uring, for a paired profile" have the code, and each is reverted.
+
+## The roofline
+
+150,000 commits/s from 3,000 connections, three voters, a release build on a busy machine. The primary took 37 µs:
+
+| Part | µs | Its floor | Why |
+|---|--:|--:|---|
+| I/O threads, in the kernel | 9.1 | 8 to 11 | What [a bare echo server](../benchmarks/socket-costs.c) takes on that machine. A receive is 2 µs, and the rest is the send, which on loopback includes the client's TCP receive |
+| I/O threads: lookups | 3.5 | About 3 | Three rows and an id. Each step of a lookup is a TLB miss |
+| Parsing, binding, execution | 4.5 | 3 | The same code in a loop with warm caches |
+| Allocation, copies, the connection's state, the runtime | 5 | 1 | About 50 cache misses, none above 0.4 µs |
+| Sequencer | 2.9 | 1.4 | Its cost at the peak |
+| Replay | 4.9 | 2.4 | The same |
+| Packing, writing, witness, senders | 4.9 | 3 | Compression is 1.2; most of the rest is wake-ups |
+| Flushes and new pages | 2.1 | 2.1 | |
+
+Without any wake-up or avoidable miss, that is about 25 µs, so the headroom is 1.5 times, and it is spread over dozens of places. The VM has no performance counters.
+
+## Each change by itself
+
+µs per commit at 120,000/s from 3,000 connections, in a build without LTO that took 42. The error is about ±0.13 in the I/O threads, and ±0.06 elsewhere.
+
+| Change | Effect | Verdict |
+|---|---|---|
+| Prefetch the 2 kB of a connection's state before its poll | I/O threads −0.50 | **Kept** |
+| Insert threads only for large steps of replay | Primary −0.53, follower −0.37 | **Kept**, as a threshold of 256 KiB; 2,048 rows was measured. A row count alone would never be reached with large rows |
+| A pool of batches per thread, with `prefetchw` of the next one | −0.34, and −0.35 in a second run | Not kept: 1% for a pool and inline assembly |
+| The sequencer polls every 300 µs in place of 100 | −0.36 | Not kept: it adds about 0.1 ms to each commit |
+| **One `io_uring_enter` for up to 32 replies** | Kernel −0.09, user +0.11 | No gain |
+| **I/O threads begin a round at most every 300 µs** | Kernel −0.17, user +0.15 | No gain. On the quiet VM, it halved their context switches without a visible gain |
+| All connections of a round parse, and then all look up and execute | Kernel −0.27, user −0.07 | Too little for a further poll |
+| No shared counter for the memory of small writes | −0.16 | Within the error |
+| Prefetch the outcomes and their channels before the delivery | −0.03; −0.14 | No gain |
+| Prefetch the stream and the first pending reply | +0.01 | No gain |
+| The sequencer prefetches the next submission's buckets | −0.07 | Within the error |
+| Replay at most every 3 ms | −0.04 | No gain |
+
+**Wrong guess: io_uring.** In the echo server, alternating per group, a batched send took 7.0 to 9.9 µs against 8.6 to 12.4, and a multishot receive the same 2 µs as `recv`. In the server, that gain vanished.
+The echo server's client never sleeps, which may be the difference. System call entry and descriptor lookups are under 5% of an I/O thread, and the TCP stack is the same either way.
+
+One batch for the commits of several connections was again not built. It would save the cold buffers, at most 4 µs with the sequencer's share, but must be split at every cold row, and the backlog orders batches by client.
+
+## The p99 with 3,000 connections was the generator's
+
+At 100,000 commits/s, its two threads were 82 and 85% busy, and their queues counted as latency. On a quiet VM, three alternating runs of 4 s:
+
+| Generator threads | Commit p99, ms | Steal time |
+|---|---|---|
+| 2 | 43, 34, 33 | 0.4, 6.9, 0.7% |
+| 4 | 21, 12, 11 | 11, 9.7, 7.8% |
+
+It now starts a thread per 750 connections, within its limit of half the cores. The requests and their schedule are the same.
+More generator threads also raised the primary's cost from 47 to 52 µs to 57, probably because more replies must wake a sleeping thread, which loopback charges to the sender. Figures with a local generator thus overstate a node's need.
+
+## The throttle overslept
+
+One commit waited 498 ms for the sequencer during a flush on a busy disk. The sequencer had read the store's pressure once, and slept for the maximum of 0.5 s.
+It now reads the pressure again each millisecond, and the trace names the throttle.
