@@ -192,6 +192,7 @@ impl<S: Send + Sync> Store<S> {
             input_bytes,
         );
         builder.inherit_symbols(&job.runs);
+        builder.skips_loading = self.try_skip_loading(job.table);
         let mut inputs = &job.runs[..];
         if inputs[0].record.merge_input_count > 0 {
             builder.resume(&inputs[0]);

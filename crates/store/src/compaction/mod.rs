@@ -67,6 +67,9 @@ impl<S> Store<S> {
             if self.is_interrupted() {
                 return Ok(false);
             }
+            if self.compactor.may_have_job.load(Ordering::Acquire) {
+                self.queue_unloaded_files();
+            }
             if self.cold_files.load_next_file()? {
                 return Ok(true);
             }

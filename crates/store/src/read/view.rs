@@ -49,7 +49,7 @@ pub struct View<S> {
     pub(crate) damage: Arc<DamageRegistry>,
     pub(crate) operator: &'static dyn MergeOperator,
     pub(crate) span_queue: Arc<SpanQueue>,
-    /// Set once cold scans may have paid for a merge.
+    /// Set once cold scans may have paid for a merge, or a table needs its filters.
     pub(crate) may_have_merge: Arc<AtomicBool>,
 }
 
@@ -109,6 +109,7 @@ impl<S> View<S> {
             Probe::Miss(fill) => Some(fill),
             Probe::Uncacheable => None,
         };
+        self.record_search(table);
         let lookup_key = LookupKey::new(table.key_prefix, key);
         let result = find_entry(
             &table.layers,
@@ -247,6 +248,7 @@ impl<S> View<S> {
         skip_allowance: Option<&Cell<usize>>,
         visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<()>,
     ) -> Result<(), ReadError> {
+        self.record_search(table);
         let ScanOptions { lower, upper, .. } = scan;
         let prefix = table.key_prefix.get_scan_prefix(lower, upper);
         let hashed_prefix = prefix.map(HashedKey::new);
@@ -317,6 +319,13 @@ impl<S> View<S> {
     #[inline]
     pub fn has_table(&self, table: TableId) -> bool {
         self.find_table(table).is_some()
+    }
+
+    #[inline]
+    fn record_search(&self, table: &TableView) {
+        if table.cache.table_use.record_search() {
+            self.may_have_merge.store(true, Ordering::Release);
+        }
     }
 
     #[inline]

@@ -35,6 +35,7 @@ pub use self::listing::CachedQuery;
 pub use self::reads::CachedRows;
 pub(crate) use self::reads::{Fill, Probe, ReadPosition};
 use self::set_table::{SetGuard, SetTable};
+use crate::warm_up::TableUse;
 use crate::{KeyPrefix, SequenceNumber, TableId, TableOptions};
 
 /// The bulk changes of all tables, and the filter of one staged table, may each take this fraction of
@@ -94,6 +95,7 @@ impl RowCache {
             key_prefix: options.key_prefix,
             is_enabled: !options.expires,
             expiry_lsn: AtomicU64::new(0),
+            table_use: TableUse::default(),
             row_changes: ChangeLog::default(),
             prefix_changes: ChangeLog::default(),
         })
@@ -102,6 +104,11 @@ impl RowCache {
     /// See [`SetTable::set_capacity`].
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.sets.set_capacity(capacity_bytes);
+    }
+
+    /// See [`SetTable::is_full`].
+    pub fn is_full(&self) -> bool {
+        self.sets.is_full()
     }
 
     /// Lets the writer drop the [old versions](old_versions) that precede the view with `sequence`.
@@ -163,6 +170,7 @@ pub(crate) struct TableCache {
     is_enabled: bool,
     /// The last one that the writer has set since the store was opened, or 0. Only the writer uses it.
     expiry_lsn: AtomicU64,
+    pub table_use: TableUse,
     row_changes: ChangeLog,
     prefix_changes: ChangeLog,
 }

@@ -61,6 +61,8 @@ pub(crate) struct RunBuilder<'a> {
     open_file: Option<FileBuilder>,
     written_bytes: u64,
     is_cold: bool,
+    /// Whether the index and the filter of each new file stay on the disk.
+    pub skips_loading: bool,
     /// Suggested to each new file.
     symbols: Option<SymbolTable>,
 }
@@ -87,6 +89,7 @@ impl<'a> RunBuilder<'a> {
             open_file: None,
             written_bytes: 0,
             is_cold: false,
+            skips_loading: false,
             symbols: None,
         }
     }
@@ -140,6 +143,7 @@ impl<'a> RunBuilder<'a> {
             self.file_bytes,
         );
         (part.is_cold, part.symbols) = (self.is_cold, self.symbols.clone());
+        part.skips_loading = self.skips_loading;
         part.set_min_version(u64::MAX);
         part
     }
@@ -231,7 +235,9 @@ impl<'a> RunBuilder<'a> {
         if let Some(builder) = self.open_file.take() {
             let file = builder.finish(self.directory)?;
             // Otherwise the first reads after the installation would all miss the cache.
-            file.sstable.load_index_and_filter()?;
+            if !self.skips_loading {
+                file.sstable.load_index_and_filter()?;
+            }
             if self.is_cold {
                 file.sstable.evict_data_pages();
             }

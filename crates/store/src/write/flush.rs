@@ -292,6 +292,7 @@ impl<S> Store<S> {
         if let Some(table) = self.load_view().find_table(slot.table) {
             builder.inherit_symbols(table.layers.iter().filter_map(Layer::as_run));
         }
+        builder.skips_loading = self.try_skip_loading(slot.table);
         if let Some(origin) = slot.origin {
             builder.set_origin(origin);
         }

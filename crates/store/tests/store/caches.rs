@@ -289,3 +289,33 @@ fn prefixes_stay_cached_while_their_oldest_rows_expire() {
         assert_eq!(read_events(&fixture, 0..100, IoMode::CacheOnly), 200);
     }
 }
+
+#[test]
+fn full_cache_defers_the_filters_of_a_table_until_its_first_search() {
+    const OTHER_TABLE: u32 = TABLE + 1;
+    let mut fixture = create_cold_store();
+    fixture.store.set_cache_bytes(256 << 10);
+    read_events(&fixture, 0..PREFIX_COUNT, IoMode::Blocking);
+    fixture.create_table(OTHER_TABLE, TABLE_OPTIONS);
+    let pinned_bytes = fixture.store.get_pinned_bytes();
+    let write_other_table = |fixture: &mut Fixture| {
+        fixture.lsn += 1;
+        for index in 0..20_000 {
+            fixture.write_row(OTHER_TABLE, &format_event_key(index, 2), Some(b""));
+        }
+        fixture.complete_checkpoint();
+    };
+    let count_blocked_lookups = |fixture: &Fixture| {
+        let view = fixture.store.get_view();
+        let keys = (0..1000).map(|index| format!("{:05}", 20 * index + 1));
+        keys.filter(|key| (view.get(OTHER_TABLE, key.as_bytes(), IoMode::CacheOnly)).is_err())
+            .count()
+    };
+    write_other_table(&mut fixture);
+    assert_eq!(fixture.store.get_pinned_bytes(), pinned_bytes);
+    assert!(count_blocked_lookups(&fixture) > 900);
+    fixture.run_compactions();
+    assert!(count_blocked_lookups(&fixture) < 100);
+    write_other_table(&mut fixture);
+    assert!(count_blocked_lookups(&fixture) < 100);
+}
