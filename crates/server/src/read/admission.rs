@@ -30,9 +30,11 @@ const PROBE_INTERVAL_COUNT: u64 = 20;
 const FEW_REFUSALS_DIVISOR: usize = 20;
 /// Keeps a disk busy whose latency is above the target even without a queue.
 const MIN_LIMIT: f64 = 16.0;
-/// The limit shrinks by this factor as the merge pressure rises to 1. The requests of merges and of
-/// the log then wait behind fewer reads.
+/// The limit shrinks by this factor as the store's pressure rises to 1. The requests of flushes, merges
+/// and the log then wait behind fewer reads.
 const MIN_LIMIT_SCALE: f64 = 1.0 / 8.0;
+/// From this pressure on, the limit does not rise for an empty queue, because the writes need the disk.
+const MAX_BURST_PRESSURE: f64 = 0.5;
 /// The queue has run empty if it was shorter than this fraction of the limit.
 const EMPTY_QUEUE_DIVISOR: usize = 4;
 /// The share of the limit for bursts that remains after an interval without an empty queue.
@@ -95,7 +97,7 @@ impl ReadAdmission {
                 completion_rate: completed_count as f64 / start_time.elapsed().as_secs_f64(),
                 min_pending_count: self.min_pending_count.swap(pending_count, Relaxed),
                 has_many_refusals: refused_count > completed_count / FEW_REFUSALS_DIVISOR,
-                merge_pressure: database.map_or(0.0, |database| database.get_merge_pressure()),
+                store_pressure: database.map_or(0.0, |database| database.get_store_pressure()),
             });
             self.limit.store(limit.unwrap_or(usize::MAX), Relaxed);
         }
@@ -117,7 +119,7 @@ struct Sample {
     completion_rate: f64,
     min_pending_count: usize,
     has_many_refusals: bool,
-    merge_pressure: f64,
+    store_pressure: f64,
 }
 
 #[derive(Default)]
@@ -139,7 +141,7 @@ impl LimitController {
         self.mean_completion_rate +=
             RATE_WEIGHT * (sample.completion_rate - self.mean_completion_rate);
         let limit = (self.mean_completion_rate * TARGET_LATENCY.as_secs_f64()).max(MIN_LIMIT);
-        let limit = limit * MIN_LIMIT_SCALE.powf(sample.merge_pressure.min(1.0));
+        let limit = limit * MIN_LIMIT_SCALE.powf(sample.store_pressure.min(1.0));
         let has_idled = |&last_limit: &usize| {
             sample.has_many_refusals && sample.min_pending_count * EMPTY_QUEUE_DIVISOR < last_limit
         };
@@ -147,6 +149,9 @@ impl LimitController {
             .map_or(BURST_LIMIT_DECAY * self.burst_limit, |limit| {
                 2.0 * limit as f64
             });
+        if sample.store_pressure >= MAX_BURST_PRESSURE {
+            self.burst_limit = 0.0;
+        }
         let limit = limit.max(self.burst_limit).ceil() as usize;
         let is_congested =
             sample.has_many_refusals || sample.min_pending_count > STANDING_QUEUE_FACTOR * limit;
@@ -174,7 +179,7 @@ mod tests {
         completion_rate: 10_000.0,
         min_pending_count: 1000,
         has_many_refusals: false,
-        merge_pressure: 0.0,
+        store_pressure: 0.0,
     };
 
     fn repeat_sample(
@@ -228,7 +233,7 @@ mod tests {
                 completion_rate: pending_count as f64 / LATENCY_S,
                 min_pending_count: pending_count,
                 has_many_refusals: pending_count < OFFERED_COUNT,
-                merge_pressure: 0.0,
+                store_pressure: 0.0,
             });
         }
         assert_eq!(limit, None);
@@ -247,22 +252,35 @@ mod tests {
                 completion_rate: pending_count as f64 * RUNS_PER_SECOND,
                 min_pending_count: 0,
                 has_many_refusals: pending_count < OFFERED_COUNT,
-                merge_pressure: 0.0,
+                store_pressure: 0.0,
             });
         }
         assert_eq!(limit, None);
     }
 
     #[test]
-    fn merge_pressure_lowers_the_limit() {
-        let limits = [0.0, 0.5, 1.0, 3.0].map(|merge_pressure| {
+    fn store_pressure_lowers_the_limit() {
+        let limits = [0.0, 0.5, 1.0, 3.0].map(|store_pressure| {
             let sample = Sample {
-                merge_pressure,
+                store_pressure,
                 ..QUEUED
             };
             repeat_sample(&mut LimitController::default(), sample, 50)
         });
         assert_eq!(limits, [30, 11, 4, 4].map(Some));
+    }
+
+    #[test]
+    fn empty_queue_does_not_raise_the_limit_while_replay_is_about_to_wait() {
+        let mut controller = LimitController::default();
+        repeat_sample(&mut controller, QUEUED, PERSISTENCE_INTERVAL_COUNT);
+        let sample = Sample {
+            min_pending_count: 0,
+            has_many_refusals: true,
+            store_pressure: 1.0,
+            ..QUEUED
+        };
+        assert_eq!(repeat_sample(&mut controller, sample, 10), Some(4));
     }
 
     #[test]
