@@ -31,6 +31,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The pause between two passes of a voter.
 const STANDBY_INTERVAL: Duration = Duration::from_secs(10);
+/// The longest pass of a voter. The next one must renew the entries before the cache evicts them.
+const STANDBY_PASS_TIMEOUT: Duration = Duration::from_secs(60);
 /// The queries of one cold operation.
 const BATCH_QUERY_COUNT: usize = 4;
 
@@ -55,7 +57,7 @@ const WARM_UP_LIMITS: PassLimits = PassLimits {
 };
 /// At most 4,000 cold and 40,000 cached queries per second.
 const STANDBY_LIMITS: PassLimits = PassLimits {
-    concurrent_batch_count: 1,
+    concurrent_batch_count: 4,
     cold_batch_delay: Duration::from_millis(1),
     page_delay: Duration::from_millis(50),
     capacity_divisor: 4,
@@ -126,7 +128,10 @@ pub async fn mirror_primary_cache(context: &ServerContext, connector: &Connector
         let Some(database) = database else { continue };
         let mut pass = Pass::new(context, database);
         let result = match probe_peer(&status.primary_address, &status, connector).await {
-            Ok((source, _)) => pass.load_queries(source, &STANDBY_LIMITS).await,
+            Ok((source, _)) => {
+                let load = pass.load_queries(source, &STANDBY_LIMITS);
+                (timeout(STANDBY_PASS_TIMEOUT, load).await).unwrap_or(Ok(()))
+            }
             Err(error) => Err(error),
         };
         tracing::debug!(
