@@ -40,7 +40,7 @@ impl SubmissionQueue {
             return false;
         }
         state.submissions.push_back(submission);
-        if state.submissions.len() == LONG_QUEUE_LENGTH {
+        if state.submissions.len() >= LONG_QUEUE_LENGTH {
             self.is_long.store(true, Relaxed);
         }
         state.submissions.len() == 1
@@ -149,5 +149,23 @@ impl Database {
             self.signals.wake_stage(Stage::Sequence);
         }
         outcomes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn queue_is_long_from_any_push_beyond_its_limit_until_it_is_empty() {
+        let create_submission = |_| Submission::new(WriteRequest::BeginImport, None).0;
+        let queue = SubmissionQueue::default();
+        queue.push(create_submission(0));
+        assert!(!queue.is_long.load(Relaxed));
+        queue.restore((0..LONG_QUEUE_LENGTH).map(create_submission).collect());
+        queue.push(create_submission(0));
+        assert!(queue.is_long.load(Relaxed));
+        assert!(!queue.take_step().1);
+        assert!(!queue.is_long.load(Relaxed));
     }
 }
