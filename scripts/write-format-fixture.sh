@@ -13,7 +13,10 @@ working_directory=$(mktemp -d)
 trap 'kill -KILL $(jobs -p) 2>/dev/null || true; rm -rf "$working_directory"' EXIT
 cd "$working_directory"
 
-send_command() { "$cli" -e -u "redis://$address" "$@"; }
+# Only a node with an admin password creates users.
+export WAYBILL_ADMIN_PASSWORD=password-of-the-fixture
+export WAYBILL_PASSWORD=$WAYBILL_ADMIN_PASSWORD
+send_command() { REDISCLI_AUTH=${secret:-$WAYBILL_PASSWORD} "$cli" -e -u "redis://$address" "$@"; }
 
 # Starts a node in the directory $1 at the address $2, with the further arguments. The directories
 # remember each other's address, so format_fixtures.rs lists them.
@@ -136,10 +139,47 @@ until send_command INFO | tr -d '\r' | grep -cxE 'sync_followers:1|voter_change_
 } >/dev/null
 
 "$waybill" backup --address "$address" --repository backup
+
+# Gives the user $1 the rows of parcels with its name as their prefix, and writes as that user.
+write_as_user() {
+    send_command USER.CREATE "create-$1" "$1" >"secrets/$1"
+    send_command USER.GRANT "grant-$1" "$1" WRITE parcels PREFIX "$1/"
+    send_command USER.GRANT - "$1" READ parcels PREFIX "$1/"
+    local secret import_id
+    secret=$(<"secrets/$1")
+    send_command COMMIT same-id INCR parcels "$1/count" weight 1 RETURN parcels "$1/count" 1 weight
+    import_id=$(send_command IMPORT.BEGIN)
+    send_command IMPORT.PART "$import_id" 0 FILL parcels "$1/filled" 2 weight 9 note filled \
+        FILL parcels "$1/absent" 1 note filled
+    send_command COMMIT - IMPORT "$import_id" 1
+}
+
+mkdir secrets
+{
+    # The user ams and its fill operands are in the checkpoint. The user ber, which follows a drop, is only in the log.
+    send_command TABLE.CREATE parcels weight INT note TEXT
+    send_command INDEX.CREATE - parcels by_weight 1 weight
+    send_command TABLE.CREATE waybill_imports file TEXT row_count INT unix_time INT rows_hash INT
+    until (($(send_command INDEX.LIST | grep -cx ready) == 3)); do sleep 0.05; done
+    send_command COMMIT - PUT parcels ams/filled 1 weight 5 PUT parcels ber/filled 1 weight 6
+    send_command DB.CHECKPOINT
+    write_as_user ams
+    send_command DB.CHECKPOINT
+    send_command USER.CREATE - dropped >secrets/dropped
+    send_command USER.DROP - dropped
+    write_as_user ber
+    send_command USER.ROTATE - ber GRACE 36500d >secrets/ber-rotated
+    lsn=$(send_command USER.REVOKE - ams WRITE parcels)
+    for follower in "$follower_address" "$third_address"; do
+        address=$follower send_command READ MINLSN "$lsn" GET parcels ams/filled
+    done
+} >/dev/null
+
+"$waybill" backup --address "$address" --repository backup
 send_command DB.DIGEST
 # SIGKILL prevents a checkpoint at shutdown.
 # shellcheck disable=SC2046
 kill -KILL $(jobs -p)
 wait 2>/dev/null
-tar --create --sort=name --owner=0 --group=0 --numeric-owner --exclude='spare/*' data follower third backup |
+tar --create --sort=name --owner=0 --group=0 --numeric-owner --exclude='spare/*' data follower third backup secrets |
     gzip -9 --no-name >"$archive"

@@ -1,6 +1,7 @@
 //! Files of each format version, as `scripts/write-format-fixture.sh` wrote them. A failure here means
 //! that a change breaks existing databases or backups: fix the code, and keep the archives.
 
+use std::fmt::Display;
 use std::fs;
 use std::net::TcpListener;
 use std::process::Command;
@@ -20,9 +21,12 @@ const FORMAT_2_DIGEST: &str = "624ca16db2fb83b9bd9f32467cdedaaa";
 const FORMAT_2_ADDRESSES: [&str; 2] = ["127.0.2.2:7790", "127.0.2.2:7791"];
 const FORMAT_5_DIGEST: &str = "2b4b03c4c4e8178a1880c27746397cc1";
 const FORMAT_5_ADDRESSES: [&str; 3] = ["127.0.2.2:7790", "127.0.2.2:7791", "127.0.2.2:7792"];
+/// Continues the history of version 5, and has the secrets of its users in `secrets`.
+const USERS_VERSION: &str = "5-users";
+const USERS_DIGEST: &str = "68e5da1ed508a57f1e14a58f9e578176";
 
 /// Returns a directory that holds `data` and `backup`, from version 2 on `follower`, and from 5 on `third`.
-fn extract_archive(version: u32) -> TempDir {
+fn extract_archive(version: impl Display) -> TempDir {
     let directory = TempDir::new().unwrap();
     let archive_path = format!("{FIXTURE_DIRECTORY}/format-{version}.tar.gz");
     let mut command = Command::new("tar");
@@ -31,14 +35,14 @@ fn extract_archive(version: u32) -> TempDir {
     directory
 }
 
-fn extract_data_directory(version: u32, name: &str) -> Disk {
+fn extract_data_directory(version: impl Display, name: &str) -> Disk {
     let (directory, disk) = (extract_archive(version), Disk::create_plain());
     fs::rename(directory.path().join(name), disk.get_data_directory()).unwrap();
     run_in_directory("wal verify", &disk.get_data_directory()).expect_status(0);
     disk
 }
 
-fn restore_backup(version: u32, arguments: &str) -> Node {
+fn restore_backup(version: impl Display, arguments: &str) -> Node {
     let (directory, disk) = (extract_archive(version), Disk::create_plain());
     let mut command = build_command(&format!("restore {arguments}"));
     command
@@ -250,11 +254,14 @@ fn assert_final_state_of_format_5(node: &Node) {
     }
 }
 
-#[test]
-fn three_voters_of_format_5_elect_a_primary_without_a_seed() {
+fn assert_three_voters_resume(version: &str, assert_final_state: fn(&Node)) {
     let _listeners = FORMAT_5_ADDRESSES.map(TcpListener::bind);
-    let mut nodes = ["data", "follower", "third"]
-        .map(|name| Node::new(extract_data_directory(5, name), "--trust-copied-directory"));
+    let mut nodes = ["data", "follower", "third"].map(|name| {
+        Node::new(
+            extract_data_directory(version, name),
+            "--trust-copied-directory",
+        )
+    });
     nodes[0].spawn();
     let arguments = format!("--trust-copied-directory --follow {}", nodes[0].address);
     for node in &mut nodes[1..] {
@@ -267,7 +274,7 @@ fn three_voters_of_format_5_elect_a_primary_without_a_seed() {
     let primary = (nodes.iter())
         .find(|node| node.connect().get_info("role") == "primary")
         .unwrap();
-    assert_final_state_of_format_5(primary);
+    assert_final_state(primary);
     assert_eq!(primary.connect().get_info_number("sync_followers"), 1);
     (primary.connect()).execute_for_number("COMMIT - INCR invoices I2 amount 1");
     for node in &nodes {
@@ -280,7 +287,67 @@ fn three_voters_of_format_5_elect_a_primary_without_a_seed() {
 }
 
 #[test]
+fn three_voters_of_format_5_elect_a_primary_without_a_seed() {
+    assert_three_voters_resume("5", assert_final_state_of_format_5);
+}
+
+#[test]
 fn backup_of_format_5_restores_to_its_end_and_to_an_earlier_term() {
     assert_final_state_of_format_5(&restore_backup(5, ""));
     assert_common_state(&restore_backup(5, "--lsn 24"));
+}
+
+fn assert_final_state_with_users(node: &Node) {
+    let mut admin = node.connect();
+    assert_contains(&admin.get_digest(), USERS_DIGEST);
+    let request = "READ FIND parcels INDEX by_weight EQ 1 6 LIMIT 10";
+    assert_contains(&admin.execute(request), "[weight 6 note filled]");
+    let directory = extract_archive(USERS_VERSION);
+    let authenticate = |file_name: &str| {
+        let secret = fs::read_to_string(directory.path().join("secrets").join(file_name)).unwrap();
+        let mut connection = node.connect();
+        let reply = connection.execute(&format!("AUTH {}", secret.trim_end()));
+        (connection, reply)
+    };
+    assert_contains(&authenticate("dropped").1, "WRONGPASS");
+    for (file_name, name, weight, write_reply) in [
+        ("ams", "ams", 5, "NOPERM"),
+        ("ber", "ber", 6, "CONFLICT"),
+        ("ber-rotated", "ber", 6, "CONFLICT"),
+    ] {
+        let (mut user, reply) = authenticate(file_name);
+        assert_eq!(reply, "OK");
+        let resend = format!(
+            "COMMIT same-id INCR parcels {name}/count weight 1 RETURN parcels {name}/count 1 weight"
+        );
+        let exchanges = [
+            (resend, " 1]".to_owned()),
+            (
+                format!("READ GET parcels {name}/filled"),
+                format!("[weight {weight} note filled]"),
+            ),
+            (
+                format!("READ GET parcels {name}/absent"),
+                "[null]".to_owned(),
+            ),
+            (
+                format!("COMMIT - INSERT parcels {name}/count 0"),
+                write_reply.to_owned(),
+            ),
+            ("READ GET parcels other".to_owned(), "NOPERM".to_owned()),
+        ];
+        for (request, expected) in exchanges {
+            assert_contains(&user.execute(&request), &expected);
+        }
+        assert_eq!(
+            user.execute("USER.WHOAMI RECEIPTPREFIX"),
+            format!("{name} ")
+        );
+    }
+}
+
+#[test]
+fn users_and_fill_operands_of_format_5_survive_a_restart_and_a_restore() {
+    assert_three_voters_resume(USERS_VERSION, assert_final_state_with_users);
+    assert_final_state_with_users(&restore_backup(USERS_VERSION, ""));
 }
