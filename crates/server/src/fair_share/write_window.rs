@@ -14,8 +14,11 @@ use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, sleep_until};
 
 use super::{FairShares, UserShare};
+use crate::counters::Totals;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
+/// A node is busy from this many reads and commits in a sample, which long reads alone do not reach.
+const MIN_BUSY_REQUEST_COUNT: u64 = 100;
 /// A writer, and a user that has reached the window, count as such for this many samples.
 const MEMORY_SAMPLE_COUNT: u32 = 50;
 /// Every user may have this much in the pipeline, which is about 30 commits of the ledger.
@@ -26,6 +29,8 @@ const MIN_WINDOW_BYTES: f64 = 2e3;
 /// pipeline, so a user may send one window of them per [`PACING_INTERVAL`].
 pub const LARGE_COMMIT_BYTES: usize = 128 << 10;
 const PACING_INTERVAL: Duration = Duration::from_millis(1);
+/// Leaves the imports of a user 16 MB/s, as the node's import pacer does for all.
+const MIN_IMPORT_WINDOW_BYTES: usize = 16_000;
 const MAX_PAUSE: Duration = Duration::from_secs(1);
 /// The window at the start of a flood.
 const INITIAL_WINDOW_BYTES: f64 = 512e3;
@@ -103,6 +108,8 @@ pub(super) struct PendingWrites {
     is_blocked: AtomicBool,
     /// Whether one has waited since the last sample.
     has_waited: AtomicBool,
+    /// Whether the user has sent a part of an import since the last sample.
+    has_imported: AtomicBool,
     limit_countdown: AtomicU32,
     queue: Mutex<()>,
     release: Notify,
@@ -170,12 +177,23 @@ impl WriteWindow {
 
     /// Waits until the user may send a large commit of `length_bytes`.
     pub async fn pace_large_commit(&self, share: &UserShare, length_bytes: usize) {
+        self.pace_write(share, length_bytes, 0).await;
+    }
+
+    /// Waits until the user may send a part of an import of `length_bytes`.
+    pub async fn pace_import_part(&self, share: &UserShare, length_bytes: usize) {
+        self.pace_write(share, length_bytes, MIN_IMPORT_WINDOW_BYTES)
+            .await;
+        share.writes.has_imported.store(true, Relaxed);
+    }
+
+    async fn pace_write(&self, share: &UserShare, length_bytes: usize, min_window_bytes: usize) {
         let mut end_time = share.writes.pause_end_time.lock().await;
         while let Some(time) = end_time.filter(|&time| time > Instant::now()) {
             share.writes.has_waited.store(true, Relaxed);
             sleep_until(time.min(Instant::now() + SAMPLE_INTERVAL / 2)).await;
         }
-        let window_count = length_bytes / self.size_bytes.load(Relaxed);
+        let window_count = length_bytes / self.size_bytes.load(Relaxed).max(min_window_bytes);
         *end_time = Some(Instant::now() + MAX_PAUSE.min(PACING_INTERVAL * window_count as u32));
     }
 
@@ -212,9 +230,10 @@ impl FairShares {
         }
     }
 
-    /// Adjusts the window while any user is connected.
+    /// Adjusts the window, and notes whether the node is busy, while any user is connected.
     pub async fn control_write_window(&self) -> Infallible {
         let (window, mut controller) = (&self.write_window, Controller::default());
+        let (mut request_count, busy_countdown) = (0, AtomicU32::new(0));
         loop {
             tokio::time::sleep(SAMPLE_INTERVAL).await;
             let (shares, mut sample) = (self.list_used_shares(), Sample::default());
@@ -222,13 +241,23 @@ impl FairShares {
             if shares.is_empty() {
                 window.start.notified().await;
             }
+            let totals = Totals::collect();
+            let previous_count = std::mem::replace(
+                &mut request_count,
+                totals.read_latency.get_count() + totals.commit_latency.get_count(),
+            );
+            let is_busy = request_count >= previous_count + MIN_BUSY_REQUEST_COUNT;
+            self.is_busy
+                .store(count_down(&busy_countdown, is_busy), Relaxed);
             self.role_writes.add_to(&mut sample, false);
             for UserShare { writes, .. } in shares.iter().map(Arc::as_ref) {
                 let has_waited =
                     writes.has_waited.swap(false, Relaxed) || writes.is_blocked.load(Relaxed);
+                let has_imported = writes.has_imported.swap(false, Relaxed);
                 sample.has_waited |= has_waited;
-                (writes.sample)
-                    .add_to(&mut sample, count_down(&writes.limit_countdown, has_waited));
+                sample.has_imported |= has_imported;
+                let is_limited = count_down(&writes.limit_countdown, has_waited || has_imported);
+                writes.sample.add_to(&mut sample, is_limited);
             }
             window
                 .size_bytes
@@ -242,6 +271,8 @@ impl FairShares {
 struct Sample {
     /// Whether the window has delayed any user.
     has_waited: bool,
+    /// Whether any user has imported. The node's import pacer can delay it more than the window does.
+    has_imported: bool,
     /// The users, and the roles as one, that have written recently.
     writer_count: usize,
     /// Whether the window has recently delayed not all of those.
@@ -279,7 +310,7 @@ impl Controller {
         let is_slow = slow_writers.count() as f64 > MAX_SLOW_SHARE * sample.latencies.len() as f64;
         let bytes = self.window_bytes;
         self.window_bytes = match sample.has_waited {
-            true if is_slow => bytes * DECREASE_FACTOR,
+            _ if is_slow && (sample.has_waited || sample.has_imported) => bytes * DECREASE_FACTOR,
             true if !sample.has_light_writer => bytes * 2.0,
             true if sample.latencies.is_empty() => bytes,
             true => bytes * INCREASE_FACTOR,
@@ -312,6 +343,7 @@ mod tests {
             latencies.extend(get_latency_ms(window_bytes));
             window_bytes = controller.adjust_window(&Sample {
                 has_waited: true,
+                has_imported: false,
                 writer_count: 2,
                 has_light_writer: max.is_some(),
                 latencies: Vec::from_iter(min.zip(max)),
@@ -335,6 +367,31 @@ mod tests {
     fn window_ignores_a_latency_that_it_does_not_cause() {
         assert_eq!(simulate_flood(|_| Some(80.0)).1, MAX_WINDOW_BYTES);
         assert_eq!(simulate_flood(|_| None).1, MAX_WINDOW_BYTES);
+    }
+
+    #[test]
+    fn import_that_the_window_has_not_delayed_shrinks_it_while_others_are_slow() {
+        let adjust_window = |has_imported| {
+            Controller::default().adjust_window(&Sample {
+                has_imported,
+                writer_count: 2,
+                has_light_writer: true,
+                latencies: vec![(1000, 9000)],
+                ..Sample::default()
+            })
+        };
+        assert_eq!(adjust_window(false), INITIAL_WINDOW_BYTES);
+        assert_eq!(adjust_window(true), INITIAL_WINDOW_BYTES * DECREASE_FACTOR);
+    }
+
+    #[tokio::test]
+    async fn smallest_window_leaves_an_import_16_megabytes_per_second() {
+        let (window, share) = (WriteWindow::default(), UserShare::new(1));
+        window.size_bytes.store(MIN_WINDOW_BYTES as usize, Relaxed);
+        let start_time = Instant::now();
+        window.pace_import_part(&share, 1_600_000).await;
+        let end_time = share.writes.pause_end_time.lock().await.unwrap();
+        assert!((start_time..=Instant::now()).contains(&(end_time - Duration::from_millis(100))));
     }
 
     #[test]

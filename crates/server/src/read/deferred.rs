@@ -86,7 +86,12 @@ impl DeferredRead {
         // A read that a ring has not completed is a long one, whose latency says nothing about the disk.
         permit.take_if(|_| context.cold_reader.has_rings());
         let _user_permit = match client.share.load_full().filter(|_| permit.is_none()) {
-            Some(share) => Some(share.acquire_permit(BlockingWork::LongRead).await),
+            Some(share) => Some(
+                context
+                    .fair_shares
+                    .acquire_permit(&share, BlockingWork::LongRead)
+                    .await,
+            ),
             None => None,
         };
         let state = (

@@ -67,6 +67,17 @@ impl Session<'_> {
         self.transport.wait_for(window.wait_for_room(share)).await
     }
 
+    /// Waits until the user, if there is one, may send a part of an import of `length_bytes`.
+    pub(super) async fn pace_import_part(&mut self, length_bytes: usize) -> io::Result<()> {
+        let Some(UserConnection { share }) = &self.user else {
+            return Ok(());
+        };
+        let window = &self.context.fair_shares.write_window;
+        (self.transport)
+            .wait_for(window.pace_import_part(share, length_bytes))
+            .await
+    }
+
     /// Counts the next submitted write against the window of the user.
     #[inline]
     pub(super) fn charge_write(&mut self, get_size_bytes: impl FnOnce() -> usize) {
@@ -83,7 +94,7 @@ impl Session<'_> {
         match &self.user {
             Some(user) => self
                 .transport
-                .wait_for(user.share.acquire_permit(work))
+                .wait_for(self.context.fair_shares.acquire_permit(&user.share, work))
                 .await
                 .map(Some),
             None => Ok(None),
