@@ -36,7 +36,7 @@ A TLS handshake precedes the user's name, so all unauthenticated connections sha
 
 All these figures are single runs of 6 to 8 s at 40,000 commits/s, on three nodes on tmpfs, on a machine with a load average above 50. Without a flood, its p99 was 6.6 to 7.4 ms.
 
-**Two floods still miss the pass mark of 10 ms.** Alternating runs of 8 s under the same conditions, with a load average above 70:
+**Two floods still missed the pass mark of 10 ms.** Alternating runs of 8 s under the same conditions, with a load average above 70:
 
 | Flood | Commit p99 of the others, ms |
 |---|---|
@@ -44,7 +44,24 @@ All these figures are single runs of 6 to 8 s at 40,000 commits/s, on three node
 | Counts | 135.9, 10.1, 11.4 |
 | Imports | 31.6, 25.6 |
 
-The parts of an import pass only the node's import pacer, not the window of their user. The cause of the 135.9 ms is unknown.
+The parts of an import passed only the node's import pacer, not the window of their user. The cause of the 135.9 ms is unknown.
+I then tried each remedy by itself on a quiet 32-core VM: five nodes on one disk, 300 users with TLS, 40,000 commits/s, three runs of 8 s, steal at most 1.1%.
+
+| Flood | Remedy | Commit p99 of the others, ms | The flood's requests/s |
+|---|---|---|---|
+| None | | 6.2, 4.1, 4.5 | |
+| Imports | None | 10.7, 10.3, 13.1 | 60, 114, 165 |
+| Imports | Parts are paced like large commits | 8.9, 7.4, 10.3 | 67, 53, 99 |
+| Counts | None | 9.9, 9.4, 9.7 | 1,650 to 1,700 |
+| Counts | The attempt on the I/O thread ends after 64 KiB of work instead of 1 MiB | 8.1, 8.2, 10.8 | 1,710 to 1,950 |
+| Counts | One long read at a time | 6.1, 6.1, 6.7 | 500 to 520 |
+| Counts | Both | 5.7, 4.6, 6.3 | 510 to 570 |
+
+I had suspected the wasted attempt on the I/O thread, but most of the delay comes from the blocking threads. A fixed limit would slow a user's export on an idle node, so a long read takes four permits only while the node
+answers many other requests. The shorter attempt was not kept: it would send every medium `FIND` to a blocking thread.
+
+Pacing the parts was not enough, because the window shrank only in samples in which it had delayed somebody. The node's pacer usually delayed the flood first, and the window then returned to its initial size.
+It now also shrinks after any part of an import. For imports it has a floor of 16 MB/s, so that a user's ordinary import is never slower than the slowest one of a role.
 
 **Connections.** A user may have no more connections than there are free slots. That is half of the slots for one user alone, and leaves every later one half of the rest, without a setting.
 
