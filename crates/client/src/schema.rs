@@ -159,6 +159,14 @@ impl Client {
             .await
     }
 
+    /// Makes every node remove the deleted and replaced values of the keys with `prefix` from its files. It
+    /// does not wait for them: `PURGE.STATUS` shows when a node has passed the returned LSN.
+    pub async fn purge_table(&self, table: &str, prefix: impl AsRef<[u8]>) -> Result<Lsn> {
+        let mut command = Command::new("TABLE.PURGE");
+        command.add(table).add("PREFIX").add(prefix);
+        self.observe_lsn_reply(self.execute_on_primary(&command).await?)
+    }
+
     /// Deletes the rows of `table` whose last write is at least `age` old.
     pub async fn expire_rows(&self, table: &str, age: Duration) -> Result<Lsn> {
         let age = format!("{}ms", age.as_nanos().div_ceil(1_000_000));

@@ -13,7 +13,9 @@ use waybill_wal::{Log, LogScrubber, Lsn};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::bulk_pacing::BulkPacing;
+use crate::log_max_age::FrameAges;
 use crate::log_retention::LogAges;
+use crate::purge::Purges;
 use crate::segment_reports::SegmentReports;
 use crate::write_load::WriteLoadMeter;
 use crate::{Catalog, Clock, Database, DiskLevel, Stage};
@@ -37,6 +39,8 @@ pub(crate) struct CheckpointStatus {
     pub position_lsn: Lsn,
     /// Recovery from it needs the frames after this LSN.
     pub replay_after_lsn: Lsn,
+    /// The first `TABLE.PURGE` that it lists as unfinished.
+    pub first_purge_lsn: Option<Lsn>,
     /// Why the last flush step failed, if it did.
     pub error: Option<StorageError>,
 }
@@ -51,6 +55,7 @@ struct Scrub {
 /// The state of the background stages.
 pub(crate) struct Background {
     pub checkpoint: watch::Sender<CheckpointStatus>,
+    status_update: Mutex<()>,
     pub corruption: Mutex<Option<StorageError>>,
     pub segment_reports: SegmentReports,
     pub pacing: BulkPacing,
@@ -60,6 +65,11 @@ pub(crate) struct Background {
     memtable_size_factor: f64,
     write_load: Mutex<WriteLoadMeter>,
     pub(crate) log_ages: Mutex<LogAges>,
+    pub frame_ages: Mutex<FrameAges>,
+    /// Makes the write stage close its segment.
+    pub is_segment_expired: AtomicBool,
+    pub purges: Mutex<Purges>,
+    pub purge_wait: Mutex<Option<&'static str>>,
     scrub: Mutex<Scrub>,
     next_file_check_time: Mutex<Duration>,
     file_check_count: AtomicUsize,
@@ -80,6 +90,7 @@ impl Background {
         };
         Self {
             checkpoint: watch::Sender::default(),
+            status_update: Mutex::default(),
             corruption: Mutex::default(),
             segment_reports: SegmentReports::default(),
             pacing: BulkPacing::default(),
@@ -87,6 +98,10 @@ impl Background {
             memtable_size_factor: 1.0 - MEMTABLE_SIZE_SPREAD * (hash as f64 / u64::MAX as f64),
             write_load: Mutex::new(WriteLoadMeter::new(now)),
             log_ages: Mutex::default(),
+            frame_ages: Mutex::default(),
+            is_segment_expired: AtomicBool::new(false),
+            purges: Mutex::default(),
+            purge_wait: Mutex::default(),
             scrub: Mutex::new(scrub),
             next_file_check_time: Mutex::new(now),
             file_check_count: AtomicUsize::new(0),
@@ -114,12 +129,15 @@ impl Database {
     }
 
     pub(crate) fn update_checkpoint_status(&self) -> Result<(), StorageError> {
+        // Otherwise a slow thread could replace the status with that of an older checkpoint.
+        let _guard = self.background.status_update.lock();
         let pin = self.read_checkpoint_pin()?;
         self.store.set_expiry_lsn(pin.commit_id_expiry_lsn);
         self.background.checkpoint.send_modify(|status| {
             status.lsn = status.lsn.max(pin.checkpoint.lsn);
             status.position_lsn = status.position_lsn.max(pin.position.lsn);
             status.replay_after_lsn = status.replay_after_lsn.max(pin.replay_after.lsn);
+            status.first_purge_lsn = pin.first_purge_lsn;
             status.error = None;
         });
         Ok(())
@@ -167,6 +185,7 @@ impl Database {
         let damage_result = self.handle_log_damage(required_after);
         let retention_bytes: u64 =
             self.choose_retention_bytes(&mut self.background.log_ages.lock(), required_after);
+        let age_result = self.limit_log_age(required_after);
         self.log.truncate(required_after, retention_bytes)?;
         if self.must_release_log() || self.store.lacks_merge_space() {
             self.log.remove_surplus_spares()?;
@@ -176,7 +195,7 @@ impl Database {
         // A merge can fill a low disk for a moment, which the log survives with its spare segments.
         let has_worked =
             self.get_disk_level() < DiskLevel::Critical && self.log.prepare_segment(space)?;
-        marker_result.map(|()| has_worked)
+        (marker_result.and(self.advance_purges())).and(age_result.map(|it| it || has_worked))
     }
 
     /// Stops the database if a restart would not find its log. Other missing files are damage that

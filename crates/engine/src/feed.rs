@@ -447,6 +447,7 @@ impl<'a> PageReader<'a> {
                 SchemaChange::CreateTable(_, definition, _) => Change::CreateTable(definition),
                 SchemaChange::SetLogMode(..)
                 | SchemaChange::RaiseVersion(_)
+                | SchemaChange::PurgeTable(..)
                 | SchemaChange::ChangeUser(_) => return Ok(()),
                 SchemaChange::AddColumn(id, column) => {
                     Change::AddColumn(tables.find_table(*id, lsn)?, column)

@@ -48,9 +48,14 @@ impl LogAges {
 }
 
 impl Database {
-    /// Adopts the size, the time and the store fraction of the log retention in `options`.
+    /// Adopts the size, the times and the store fraction of the log retention in `options`.
     pub fn set_log_retention(&self, options: &DatabaseOptions) {
         self.background.log_ages.lock().options = Some(options.clone());
+    }
+
+    pub(crate) fn get_log_max_age(&self) -> Option<Duration> {
+        let ages = self.background.log_ages.lock();
+        ages.options.as_ref().unwrap_or(&self.options).log_max_age
     }
 
     /// Returns whether the disk needs the space of the log that recovery does not.

@@ -30,6 +30,8 @@ pub struct DatabaseOptions {
     pub log_retention_time: Duration,
     /// So is log of this fraction of the length of the table files, because a re-seed copies those.
     pub log_retention_store_fraction: f64,
+    /// No older frame stays on the disk, unless an open import needs it.
+    pub log_max_age: Option<Duration>,
     /// A checkpoint starts after at most this much log.
     pub checkpoint_interval_bytes: u64,
     /// Writes are refused while the disk has less free space than this.
@@ -61,6 +63,7 @@ impl Default for DatabaseOptions {
             log_retention_bytes: 4 << 30,
             log_retention_time: Duration::from_secs(120),
             log_retention_store_fraction: 0.0,
+            log_max_age: None,
             checkpoint_interval_bytes: 640 << 20,
             disk_reserve_bytes: 512 << 20,
             commit_id_retention: Duration::from_secs(600),

@@ -117,6 +117,7 @@ pub enum Command<'a> {
         cursor: u64,
     },
     Checkpoint,
+    GetPurgeStatus,
     Info,
     Hello(Hello<'a>),
     Authenticate(Credentials<'a>),
@@ -270,6 +271,7 @@ impl<'a> Command<'a> {
                 cursor: arguments.take_number("cursor")?,
             },
             CommandKind::Checkpoint => Self::Checkpoint,
+            CommandKind::GetPurgeStatus => Self::GetPurgeStatus,
             // Stock clients pass section names and subcommands, which all get the same reply.
             CommandKind::Info => return Ok(Self::Info),
             CommandKind::DescribeCommands => return Ok(Self::DescribeCommands),
@@ -385,6 +387,7 @@ impl<'a> Arguments<'a> {
             b"COMMIT.RESOLVE" => CommandKind::ResolveCommit,
             b"TABLE.LIST" => CommandKind::ListTables,
             b"INDEX.LIST" => CommandKind::ListIndexes,
+            b"PURGE.STATUS" => CommandKind::GetPurgeStatus,
             b"TABLE.STATS" => CommandKind::ListTableSizes,
             b"USER.CREATE" | b"USER.ROTATE" | b"USER.GRANT" | b"USER.REVOKE" | b"USER.DROP" => {
                 *self = request;

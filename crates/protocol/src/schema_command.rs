@@ -45,6 +45,8 @@ pub enum SchemaAction {
     ExpireByColumn(ColumnExpiry),
     CreateIndex(IndexDefinition),
     DropIndex(Vec<u8>),
+    /// With the key prefix, which may be empty.
+    Purge(Vec<u8>),
 }
 
 impl SchemaAction {
@@ -75,6 +77,7 @@ pub(crate) fn find_schema_syntax(name: &[u8]) -> Option<SchemaSyntax> {
         ("TABLE.DROPCOLUMN", DropSchemaObject, Some(2)),
         ("TABLE.DROP", DropSchemaObject, Some(1)),
         ("TABLE.EXPIRE", ChangeSchema, Some(3)),
+        ("TABLE.PURGE", DropSchemaObject, None),
         ("INDEX.CREATE", ChangeSchema, Some(4)),
         ("INDEX.DROP", DropSchemaObject, Some(2)),
     ];
@@ -110,9 +113,10 @@ impl Arguments<'_> {
         if name == "TABLE.GUARD" {
             let guarded = self.next().and_then(find_schema_syntax);
             let message = "TABLE.GUARD takes TABLE.CREATE, TABLE.ADDCOLUMN or TABLE.SETLOG";
-            name = (guarded.filter(|syntax| syntax.required_count.is_none()))
-                .ok_or_else(|| Error::invalid(message))?
-                .name;
+            name = (guarded
+                .filter(|syntax| syntax.required_count.is_none() && syntax.name != "TABLE.PURGE"))
+            .ok_or_else(|| Error::invalid(message))?
+            .name;
         }
         let arguments_hash = self.get_fingerprint();
         let table = self.clone().take_bytes("table")?;
@@ -164,6 +168,10 @@ impl Arguments<'_> {
             ),
             b"TABLE.SETLOG" => SchemaAction::SetLogMode(self.take_log_mode()?),
             b"TABLE.DROP" => SchemaAction::DropTable,
+            b"TABLE.PURGE" => SchemaAction::Purge(match self.take_if_keyword("PREFIX") {
+                true => self.take_key("PREFIX")?.into(),
+                false => Vec::new(),
+            }),
             b"TABLE.EXPIRE" => self.take_expiry()?,
             b"INDEX.CREATE" => SchemaAction::CreateIndex(self.take_index_definition()?),
             b"INDEX.DROP" => SchemaAction::DropIndex(

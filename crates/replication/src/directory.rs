@@ -23,6 +23,8 @@ pub(crate) const SEED_LOG_DIRECTORY: &str = "wal.seed";
 /// If it exists, a switch keeps the old files in it, and then gives it a permanent name.
 pub(crate) const SEED_DAMAGED_DIRECTORY: &str = "damaged.seed";
 pub(crate) const DAMAGED_DIRECTORY_PREFIX: &str = "damaged-";
+/// Has the frames and the files that another history has replaced.
+pub(crate) const DIVERGED_DIRECTORY: &str = "diverged";
 pub(crate) const SPOOL_DIRECTORY: &str = "spool";
 
 /// Each directory of the database, and the directory of a seed that replaces it. They are
@@ -33,6 +35,17 @@ const DATABASE_DIRECTORIES: [(&str, &str); 2] = [
 ];
 
 pub(crate) type DirectoryLock = Box<dyn Any + Send + Sync>;
+
+/// Returns the subdirectories with damaged or diverged files, which only an operator deletes.
+pub(crate) fn list_saved_directories(
+    file_system: &SharedFileSystem,
+    directory: &Path,
+) -> Result<Vec<PathBuf>, StorageError> {
+    let mut names = (file_system.list_directory(directory)).context("list", directory)?;
+    names.retain(|it| it.starts_with(DAMAGED_DIRECTORY_PREFIX) || it == DIVERGED_DIRECTORY);
+    names.sort_unstable();
+    Ok(names.iter().map(|name| directory.join(name)).collect())
+}
 
 /// Creates a new database and its primary in `directory`. Refuses an existing node.
 pub fn initialize_node(

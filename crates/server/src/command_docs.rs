@@ -21,6 +21,14 @@ const COMMANDS: &[(&str, &str)] = &[
         "id [AFTER lsn] [VERSION lsn] table column: drops a column with its values",
     ),
     (
+        "table.purge",
+        "table [PREFIX p]: makes every node remove the deleted values from its files",
+    ),
+    (
+        "purge.status",
+        "returns the LSN through which this node has finished its purges",
+    ),
+    (
         "table.setlog",
         "table ROWS|CHANGES: sets what the log and the feed hold for an update",
     ),

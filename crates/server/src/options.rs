@@ -102,6 +102,9 @@ pub struct ServeOptions {
     /// 0s if --log-retention is set]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub log_retention_time: Option<Duration>,
+    /// Remove log before it is this old, whatever the retention keeps [default: no limit]
+    #[arg(long, value_name = "DURATION", value_parser = parse_nonzero_duration)]
+    pub log_max_age: Option<Duration>,
     /// Maximum log between two checkpoints
     #[arg(long, value_name = "SIZE", default_value = "640MiB", value_parser = parse_size)]
     pub checkpoint_interval: u64,
@@ -202,6 +205,7 @@ impl ServeOptions {
                 Some(_) => 0.0,
                 None => LOG_RETENTION_STORE_FRACTION,
             },
+            log_max_age: self.log_max_age,
             checkpoint_interval_bytes: self.checkpoint_interval,
             disk_reserve_bytes: self.disk_reserve,
             commit_id_retention: self.commit_id_retention,

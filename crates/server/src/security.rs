@@ -115,6 +115,7 @@ impl Role {
             | CommandKind::ReadForRepair
             | CommandKind::ListCachedQueries
             | CommandKind::Checkpoint
+            | CommandKind::GetPurgeStatus
             | CommandKind::ListSettings
             | CommandKind::ReloadSettings
             | CommandKind::ListClients

@@ -13,7 +13,7 @@ use crate::context::ServerContext;
 type CopySetting = fn(&mut ServeOptions, &ServeOptions);
 
 /// The settings that a reload applies. Read them through [`Settings::get_options`].
-const RELOADABLE_SETTINGS: [(&str, CopySetting); 9] = [
+const RELOADABLE_SETTINGS: [(&str, CopySetting); 10] = [
     ("auth-timeout", |to, from| {
         to.security.auth_timeout = from.security.auth_timeout
     }),
@@ -24,6 +24,7 @@ const RELOADABLE_SETTINGS: [(&str, CopySetting); 9] = [
     }),
     // The program applies it, in `ServerHooks::reload_options`.
     ("log-level", |_, _| {}),
+    ("log-max-age", |to, from| to.log_max_age = from.log_max_age),
     ("log-retention", |to, from| {
         to.log_retention = from.log_retention
     }),

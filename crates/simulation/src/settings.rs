@@ -86,6 +86,7 @@ impl Settings {
             .collect();
         let mut choose_size = |range: Range<u64>| choose_log_uniform(random, range);
         let database = DatabaseOptions {
+            log_max_age: None,
             memory_limit_bytes: choose_size(64 << 10..16 << 20),
             log_retention_bytes: choose_size(1 << 10..4 << 20),
             log_retention_time: Duration::ZERO,

@@ -35,6 +35,7 @@ pub use checkpoint::{
     Checkpoint, CheckpointFile, create_store, install_checkpoint, read_checkpoint,
     verify_checkpoint_file,
 };
+pub use compaction::purge::{Purge, PurgeWait, RowFilter};
 pub use compaction::tiering::WriteLoad;
 pub use incoming::{KeptFile, complete_checkpoint_file, resume_checkpoint_copy};
 pub use layer::Row;

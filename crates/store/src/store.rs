@@ -348,7 +348,7 @@ impl<S> Store<S> {
     }
 
     /// Writes the durable checkpoint as a whole manifest, and forgets the base, which may be damaged.
-    fn rewrite_manifest(&self, lock: &mut ManifestLock) -> Result<()> {
+    pub(crate) fn rewrite_manifest(&self, lock: &mut ManifestLock) -> Result<()> {
         let directory = &self.directory;
         lock.base = None;
         install_checkpoint(
@@ -505,7 +505,10 @@ impl<S> Store<S> {
         let has_freed_memory = self.flush_queue.free_unused_memtables();
         let removal_result = self
             .directory
-            .remove_obsolete_files(self.options.get_min_spare_bytes());
+            .remove_obsolete_files(match self.is_purging() {
+                true => u64::MAX,
+                false => self.options.get_min_spare_bytes(),
+            });
         Ok(step_result? | removal_result? | has_freed_memory)
     }
 }

@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use waybill_vfs::{
@@ -43,6 +43,7 @@ pub struct Log {
     pub(crate) tail_packer: Mutex<TailPacker>,
     spares: SparePool,
     written_bytes: AtomicU64,
+    recycles_segments: AtomicBool,
 }
 
 #[derive(Debug)]
@@ -137,6 +138,7 @@ impl Log {
             tail_packer: Mutex::default(),
             spares,
             written_bytes: AtomicU64::new(0),
+            recycles_segments: AtomicBool::new(true),
         }
     }
 
@@ -155,6 +157,25 @@ impl Log {
     /// Returns the position before the first retained frame.
     pub fn get_start_position(&self) -> LogPosition {
         self.state.lock().get_start_position()
+    }
+
+    /// Returns the LSN before the first segment, the last LSN of that segment if it is closed, and the LSN
+    /// before the open segment.
+    pub fn get_segment_bounds(&self) -> (Lsn, Option<Lsn>, Lsn) {
+        let segments = &self.state.lock().segments;
+        let get_start = |index: usize| segments[index].header.previous.lsn;
+        let first_end_lsn = (segments.len() > 1).then(|| get_start(1));
+        (get_start(0), first_end_lsn, get_start(segments.len() - 1))
+    }
+
+    /// Background step: sets whether truncated segments become spares, which keep their old frames until
+    /// they are overwritten. Turning that off removes such spares. A failed step can be repeated.
+    pub fn set_recycling(&self, is_enabled: bool) -> Result<()> {
+        self.recycles_segments.store(is_enabled, Ordering::Relaxed);
+        match is_enabled {
+            true => Ok(()),
+            false => self.spares.remove_recycled(),
+        }
     }
 
     /// Returns the disk space of the retained frames, with padding and without spares.
@@ -414,7 +435,8 @@ impl Log {
         let segment_bytes = self.choose_segment_bytes();
         let min_bytes = (segment_bytes / 2).min(ALWAYS_RECYCLED_BYTES);
         let is_useful = |spare: &Spare| {
-            (min_bytes..=2 * segment_bytes).contains(&spare.length)
+            self.recycles_segments.load(Ordering::Relaxed)
+                && (min_bytes..=2 * segment_bytes).contains(&spare.length)
                 && spare.length >= 2 * BLOCK_BYTES
                 && self.spares.get_total_bytes() <= self.get_retained_bytes()
         };

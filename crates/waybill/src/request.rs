@@ -13,6 +13,12 @@ pub async fn fetch_info(address: &str, connector: &Connector) -> Result<Info> {
     Ok(run_request(address, connector, INFO_TIMEOUT, Connection::get_info).await??)
 }
 
+/// Sends a command that the node answers at once.
+pub async fn fetch_reply(address: &str, connector: &Connector, command: &Command) -> Result<Value> {
+    let execute = async |connection: &Connection| connection.execute_command(command).await;
+    Ok(run_request(address, connector, INFO_TIMEOUT, execute).await??)
+}
+
 /// Sends a `CLUSTER.*` command.
 pub async fn execute_cluster_command(
     address: &str,

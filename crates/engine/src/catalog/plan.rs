@@ -66,6 +66,7 @@ impl Catalog {
                 table.schema_version,
             ),
             SchemaAction::DropTable => (SchemaChange::DropTable(table.id), table.schema_version),
+            SchemaAction::Purge(prefix) => (SchemaChange::PurgeTable(table.id, prefix.clone()), 0),
             SchemaAction::ExpireRows(_) => unreachable!("the sequencer plans an expiry"),
             SchemaAction::ExpireByColumn(_) => {
                 return Err(Error::invalid("an expiry by a column is not one commit"));

@@ -56,7 +56,7 @@ pub(crate) const ID_TABLE: TableId = 0;
 const RECORD_TABLE: TableId = TableId::MAX;
 const GENERATION_TABLE: TableId = TableId::MAX - 1;
 /// Has the returned values of each commit with an id and a `RETURN`. Its key is the commit LSN, big-endian.
-const RETURN_TABLE: TableId = TableId::MAX - 2;
+pub(crate) const RETURN_TABLE: TableId = TableId::MAX - 2;
 
 /// The hash by which an id is remembered.
 pub(crate) type IdKey = [u8; 16];

@@ -260,7 +260,8 @@ impl Step<'_> {
                 }
             }
         }
-        let mut is_worth_reading = cold_positions.len() <= COLD_SAMPLE_INTERVAL;
+        let mut is_worth_reading = cold_positions.len() <= COLD_SAMPLE_INTERVAL
+            || self.index.status.accuracy == Accuracy::Unpurged;
         // Each sweep takes other samples.
         let offset = view.get_lsn() as usize;
         let (samples, others): (Vec<_>, Vec<_>) = (cold_positions.into_iter().zip(offset..))

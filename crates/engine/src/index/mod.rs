@@ -81,6 +81,8 @@ pub enum Accuracy {
     Sampled,
     /// No whole sweep has followed the last blind change.
     Unswept,
+    /// As [`Self::Unswept`], and a purge waits for the next sweep, which therefore compares every entry.
+    Unpurged,
 }
 
 impl IndexStatus {
@@ -88,7 +90,7 @@ impl IndexStatus {
     pub(crate) fn get_next_key(&self) -> Option<&[u8]> {
         match (&self.state, self.accuracy) {
             (IndexState::Building(key), _) => Some(key),
-            (IndexState::Ready, Accuracy::Unswept) => {
+            (IndexState::Ready, Accuracy::Unswept | Accuracy::Unpurged) => {
                 Some(self.sweep.as_ref().map_or(&[], |sweep| &sweep.next_key))
             }
             _ => None,

@@ -10,6 +10,7 @@
 mod chain;
 mod commit_times;
 mod imports;
+mod pending_purges;
 mod state;
 mod stored_state;
 
@@ -33,6 +34,7 @@ use chain::{Chain, LargeCommit};
 pub use commit_times::CommitTimes;
 use imports::Chunk;
 pub use imports::{ImportStager, MAX_STAGING_BACKLOG_BYTES};
+pub use pending_purges::{PendingPurge, PendingPurges};
 pub use state::{CheckpointMetadata, CommitIdExpiry, Epoch, ReplayState};
 
 /// Where a step ends, once it has applied a frame.
@@ -76,6 +78,7 @@ pub struct Replayer {
     stager: Arc<ImportStager>,
     large_commit: Option<LargeCommit>,
     bytes_since_checkpoint: u64,
+    have_purges_changed: bool,
     /// Names the log in errors.
     log_directory: PathBuf,
 }
@@ -98,6 +101,7 @@ impl Replayer {
             imports: BTreeMap::new(),
             large_commit: None,
             bytes_since_checkpoint: 0,
+            have_purges_changed: false,
             log_directory,
         }
     }
@@ -202,6 +206,16 @@ impl Replayer {
             && (self.writer.is_checkpoint_due() || self.bytes_since_checkpoint >= interval_bytes)
     }
 
+    /// Returns whether a purge was added or has finished since the last checkpoint, which calls for another.
+    pub fn have_purges_changed(&self) -> bool {
+        self.have_purges_changed
+    }
+
+    pub fn remove_finished_purge(&mut self, purge: &PendingPurge) {
+        self.state.purges.remove_finished(purge);
+        self.have_purges_changed = true;
+    }
+
     /// Returns the last frame that a checkpoint of the current state would cover.
     fn get_checkpoint_position(&self) -> LogPosition {
         (self.large_commit.as_ref()).map_or(self.state.position, |commit| commit.chain.previous)
@@ -222,7 +236,7 @@ impl Replayer {
             open_imports: self.imports.keys().copied().collect(),
             state,
         };
-        self.bytes_since_checkpoint = 0;
+        (self.bytes_since_checkpoint, self.have_purges_changed) = (0, false);
         let (lsn, catalog) = (self.state.commit_lsn, &self.state.catalog);
         self.writer
             .prepare_checkpoint(lsn, catalog, metadata.encode())
@@ -473,6 +487,12 @@ impl Replayer {
             | SchemaChange::RaiseVersion(_) => {}
             SchemaChange::ExpireRows(id, expiry_lsn) => {
                 self.writer.expire_rows(*id, *expiry_lsn, lsn)
+            }
+            SchemaChange::PurgeTable(id, prefix) => {
+                let table = self.state.catalog.get_table(*id);
+                let table = table.expect("the catalog has accepted the change");
+                self.state.purges.add_command(table, prefix, lsn);
+                self.have_purges_changed = true;
             }
             SchemaChange::DropTable(id) => self.writer.drop_table(*id),
         }

@@ -9,7 +9,7 @@ use waybill_store::Checkpoint;
 use waybill_vfs::StorageError;
 use waybill_wal::{LogPosition, Lsn};
 
-use super::CommitTimes;
+use super::{CommitTimes, PendingPurges};
 use crate::LoggedMembership;
 use crate::catalog::Catalog;
 use crate::format::payload::EpochHeader;
@@ -50,6 +50,8 @@ pub struct ReplayState {
     pub membership: Option<LoggedMembership>,
     pub commit_ids: CommitIdExpiry,
     pub commit_times: CommitTimes,
+    /// Unlike the other fields, it differs between nodes.
+    pub purges: PendingPurges,
 }
 
 /// The metadata of a checkpoint.
@@ -73,6 +75,7 @@ impl CheckpointMetadata {
             membership: None,
             commit_ids: CommitIdExpiry::default(),
             commit_times: CommitTimes::default(),
+            purges: PendingPurges::default(),
         };
         Self {
             state,

@@ -7,7 +7,7 @@ use prost::Message;
 use serde::Deserialize;
 use waybill_wal::{LogPosition, Lsn};
 
-use super::{CheckpointMetadata, CommitIdExpiry, Epoch, ReplayState};
+use super::{CheckpointMetadata, CommitIdExpiry, Epoch, PendingPurge, PendingPurges, ReplayState};
 use crate::LoggedMembership;
 use crate::catalog::{Catalog, PostcardCatalog, StoredCatalog};
 use crate::format::FormatError;
@@ -42,6 +42,8 @@ struct StoredMetadata {
     open_imports: Vec<u64>,
     #[prost(message, required, tag = "10")]
     replay_after: StoredPosition,
+    #[prost(message, repeated, tag = "16")]
+    purges: Vec<PendingPurge>,
 }
 
 #[derive(Message)]
@@ -101,6 +103,7 @@ impl CheckpointMetadata {
             commit_times: postcard::to_stdvec(&state.commit_times).expect(REASON),
             open_imports: self.open_imports.clone(),
             replay_after: self.replay_after.into(),
+            purges: state.purges.0.clone(),
         };
         [&MAGIC[..], &stored.encode_to_vec()].concat()
     }
@@ -118,6 +121,7 @@ impl CheckpointMetadata {
             membership: LoggedMembership::decode(stored.membership_lsn, &stored.membership)?,
             commit_ids: postcard::from_bytes(&stored.commit_ids)?,
             commit_times: postcard::from_bytes(&stored.commit_times)?,
+            purges: PendingPurges(stored.purges),
         };
         Ok(Self {
             state,
@@ -147,6 +151,7 @@ impl CheckpointMetadata {
             membership,
             commit_ids: stored.commit_ids,
             commit_times,
+            purges: PendingPurges::default(),
         };
         Ok(Self {
             state,

@@ -12,9 +12,8 @@ use waybill_vfs::{IoContext, StorageError};
 use waybill_wal::{CursorError, DatabaseId, LogPosition, Lsn};
 
 use crate::NodeState;
-use crate::directory::remove_subdirectory;
+use crate::directory::{DIVERGED_DIRECTORY, remove_subdirectory};
 
-const DIVERGED_DIRECTORY: &str = "diverged";
 const PARTIAL_COPY_DIRECTORY: &str = "partial";
 
 /// The result of [`NodeState::rejoin_history`].

@@ -109,6 +109,14 @@ impl Node {
         self.driver.state.get_writable()
     }
 
+    /// Returns the directories with damaged or diverged files, which only an operator deletes. Reads the disk.
+    pub fn list_saved_directories(
+        &self,
+    ) -> Result<Vec<std::path::PathBuf>, waybill_vfs::StorageError> {
+        let state = &self.driver.state;
+        crate::directory::list_saved_directories(&state.file_system, &state.options.data_directory)
+    }
+
     /// Returns the database if it is open, whether or not it may be served. A re-seed replaces it.
     pub fn get_database(&self) -> Option<Arc<Database>> {
         self.driver.state.get_database()

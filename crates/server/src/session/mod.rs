@@ -14,6 +14,7 @@ mod feed;
 mod feed_epochs;
 mod indexes;
 mod pinned_views;
+mod purge_status;
 mod reads;
 mod rights;
 mod sharing;
@@ -285,6 +286,7 @@ impl<'a> Session<'a> {
                 request,
             } => self.read_for_repair(snapshot_id, request).await?,
             Command::ListCachedQueries { cursor } => self.list_cached_queries(cursor).await?,
+            Command::GetPurgeStatus => self.report_purge_status().await?,
             Command::Checkpoint => self.take_checkpoint().await?,
             Command::Info => {
                 self.wait_for_writes().await?;

@@ -18,12 +18,12 @@ use crate::read::merging_iterator::MergingIterator;
 use crate::run::Run;
 use crate::run::builder::RunBuilder;
 use crate::run::directory::TableFile;
-use crate::{FoldedEntry, IoMode, ReadError, Result, Store, StoreOptions};
+use crate::{EntryValue, FoldedEntry, IoMode, ReadError, Result, Store, StoreOptions};
 
 const CACHE_SAMPLE_COUNT: usize = 16;
 
 /// Where a part of a merge has ended.
-enum MergeEnd {
+pub(super) enum MergeEnd {
     Complete,
     /// The rest begins at this key.
     Before(Vec<u8>),
@@ -142,7 +142,7 @@ impl<S: Send + Sync> Store<S> {
     }
 
     /// Adds the entries in `range` to `builder`, until it has written `max_bytes`.
-    fn merge_range(
+    pub(super) fn merge_range(
         &self,
         job: &Job,
         layers: &[Layer],
@@ -182,7 +182,11 @@ impl<S: Send + Sync> Store<S> {
     }
 
     /// Returns the builder of the output of `job`, and the inputs.
-    fn begin_output<'a>(&self, job: &'a Job, step_bytes: u64) -> (RunBuilder<'_>, &'a [Arc<Run>]) {
+    pub(super) fn begin_output<'a>(
+        &self,
+        job: &'a Job,
+        step_bytes: u64,
+    ) -> (RunBuilder<'_>, &'a [Arc<Run>]) {
         let file_bytes = self.options.file_bytes;
         let input_bytes = job.runs.iter().map(|run| run.totals.length).sum();
         let mut builder = RunBuilder::new(
@@ -191,7 +195,8 @@ impl<S: Send + Sync> Store<S> {
             step_bytes,
             input_bytes,
         );
-        builder.inherit_symbols(&job.runs);
+        // The symbols of the inputs can be parts of purged values.
+        builder.inherit_symbols(job.runs.iter().filter(|_| job.purge.is_none()));
         builder.skips_loading = self.try_skip_loading(job.table);
         let mut inputs = &job.runs[..];
         if inputs[0].record.merge_input_count > 0 {
@@ -270,6 +275,14 @@ fn add_entry_if_needed(
             return Ok(());
         }
     }
+    if let Some(filter) = job.purge.as_ref().and_then(|purge| purge.filter.as_ref())
+        && let EntryValue::Put(row) = entry.value
+    {
+        let mut filtered_row = Vec::with_capacity(row.len());
+        filter(row, &mut filtered_row);
+        let value = EntryValue::Put(&filtered_row[..]);
+        return builder.add_entry(IteratorEntry { value, ..entry }, None);
+    }
     builder.add_entry(entry, codes)
 }
 
@@ -295,7 +308,7 @@ fn list_movable_files<'a>(
     let has_expired_rows = |run: &Run| job.is_bottom && run.record.min_version < job.expiry_lsn;
     let min_length = options.get_min_movable_bytes(job.options.expires);
     let mut files: Vec<_> = garbage::classify_files(inputs, job.is_bottom, min_length)
-        .filter(|&(run, _, is_movable)| is_movable && !has_expired_rows(run))
+        .filter(|&(run, _, is_movable)| is_movable && !has_expired_rows(run) && job.purge.is_none())
         .map(|(run, file, _)| (run, file))
         .collect();
     files.sort_by_key(|(_, file)| file.get_first_key());

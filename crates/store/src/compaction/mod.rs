@@ -9,6 +9,7 @@ pub(crate) mod expiry;
 mod garbage;
 mod merge;
 mod planner;
+pub(crate) mod purge;
 pub(crate) mod read_cost;
 mod reclaim;
 mod scheduler;
@@ -44,6 +45,8 @@ pub(crate) struct Compactor {
     run_backlog: AtomicU64,
     written_bytes: AtomicU64,
     running_step_count: AtomicUsize,
+    /// The length of [`Scheduler::purges`].
+    purge_count: AtomicUsize,
 }
 
 impl Compactor {
@@ -74,7 +77,7 @@ impl<S> Store<S> {
                 return Ok(true);
             }
             let is_idle = *self.compactor.write_load.lock() == WriteLoad::Idle;
-            let spare_budget_bytes = if is_idle || self.lacks_merge_space() {
+            let spare_budget_bytes = if is_idle || self.lacks_merge_space() || self.is_purging() {
                 0
             } else {
                 self.options.spare_bytes
@@ -87,6 +90,7 @@ impl<S> Store<S> {
             (self.compactor.running_step_count).fetch_add(1, Ordering::Relaxed);
             let (mut replacements, mut job_result) = (Vec::new(), Ok(()));
             for job in &jobs {
+                job.purge.iter().for_each(|purge| purge.begin_step());
                 match self.run_job(job) {
                     Ok(Some(runs)) => replacements.push((job, runs)),
                     Ok(None) => break,
@@ -100,7 +104,12 @@ impl<S> Store<S> {
                 .as_ref()
                 .is_err_and(|error| error.is_corruption());
             let damaged_index = is_corrupt.then_some(replacements.len());
-            let install_result = self.install_runs(replacements);
+            let install_result = self.install_runs(replacements.clone());
+            for (index, job) in jobs.iter().enumerate() {
+                let runs = replacements.get(index).filter(|_| install_result.is_ok());
+                (job.purge.iter()).for_each(|it| it.end_step(job, runs.map(|runs| &runs.1[..])));
+            }
+            drop(replacements);
             (self.compactor.running_step_count).fetch_sub(1, Ordering::Relaxed);
             let mut scheduler = self.compactor.scheduler.lock();
             for (index, job) in jobs.iter().enumerate() {
@@ -251,6 +260,7 @@ impl<S> Store<S> {
     {
         let replacement = match &job.kind {
             JobKind::Merge { step_bytes } => return self.run_merge_step(job, *step_bytes),
+            JobKind::PurgePrefix { .. } => return self.purge_prefix(job),
             JobKind::RemoveFiles(run) => Some(run.clone()),
             JobKind::RewriteFile(rewrite) => self.rewrite_file(rewrite, job.options.key_prefix)?,
         };

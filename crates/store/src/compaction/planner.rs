@@ -53,7 +53,7 @@ impl TablePlanner<'_> {
         }
     }
 
-    fn is_busy(&self, run: &Run) -> bool {
+    pub(super) fn is_busy(&self, run: &Run) -> bool {
         self.busy_runs.contains(&run.record.id)
     }
 
@@ -179,7 +179,7 @@ impl TablePlanner<'_> {
     }
 
     /// Returns whether `required_bytes` are within `budget_bytes`, and records if not.
-    fn check_space(&self, required_bytes: u64, budget_bytes: u64) -> bool {
+    pub(super) fn check_space(&self, required_bytes: u64, budget_bytes: u64) -> bool {
         let fits = required_bytes <= budget_bytes;
         self.lacks_space.update(|lacks_space| lacks_space || !fits);
         fits
@@ -196,7 +196,7 @@ impl TablePlanner<'_> {
         )
     }
 
-    fn create_job(&self, range: Range<usize>, kind: JobKind) -> Job {
+    pub(super) fn create_job(&self, range: Range<usize>, kind: JobKind) -> Job {
         let (table, runs, expiry_lsn) = (self.table, self.runs, self.expiry_lsn);
         let is_bottom = range.end == table.runs.len();
         let operand_runs = runs[..range.start].iter().filter(|run| {
@@ -215,6 +215,7 @@ impl TablePlanner<'_> {
             operand_runs: operand_runs.cloned().collect(),
             older_runs: older_runs.cloned().collect(),
             runs: runs[range].to_vec(),
+            purge: None,
         }
     }
 }

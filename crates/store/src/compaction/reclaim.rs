@@ -153,7 +153,7 @@ impl<S> Store<S> {
 }
 
 /// Returns `run` with other `files`. Each comes with the run that has its sampled keys.
-fn replace_files<'a>(
+pub(super) fn replace_files<'a>(
     run: &Run,
     files: impl IntoIterator<Item = (&'a Run, &'a Arc<TableFile>)>,
 ) -> Arc<Run> {

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use crate::compaction::backlog::{BacklogMeter, count_runs, list_lengths, sum_lengths};
 use crate::compaction::planner::TablePlanner;
+use crate::compaction::purge::Purge;
 use crate::compaction::reclaim::FileRewrite;
 use crate::compaction::space::{SpaceBudget, get_max_peak_bytes};
 use crate::compaction::tiering::{TableState, WriteLoad};
@@ -23,6 +24,10 @@ pub(crate) enum JobKind {
     /// Replaces the run that has the same id.
     RemoveFiles(Arc<Run>),
     RewriteFile(FileRewrite),
+    /// Rewrites the files that have the prefix of the purge.
+    PurgePrefix {
+        input_bytes: u64,
+    },
 }
 
 pub(crate) struct Job {
@@ -39,6 +44,8 @@ pub(crate) struct Job {
     pub operand_runs: Vec<Arc<Run>>,
     /// The runs below `runs`, if the merge can have to read them.
     pub older_runs: Vec<Arc<Run>>,
+    /// The purge of which this is a step.
+    pub purge: Option<Arc<Purge>>,
 }
 
 impl Job {
@@ -46,6 +53,7 @@ impl Job {
         match &self.kind {
             JobKind::Merge { .. } => sum_lengths(&self.runs),
             JobKind::RemoveFiles(_) => 0,
+            JobKind::PurgePrefix { input_bytes } => *input_bytes,
             JobKind::RewriteFile(rewrite) => rewrite.output_bytes,
         }
     }
@@ -86,6 +94,7 @@ pub(crate) struct Scheduler {
     /// The tables with a merge that waits for disk space.
     blocked_tables: BTreeSet<TableId>,
     backlog_meters: BTreeMap<TableId, BacklogMeter>,
+    pub purges: BTreeMap<TableId, Arc<Purge>>,
 }
 
 impl Scheduler {
@@ -200,7 +209,10 @@ impl Scheduler {
                 options,
                 lacks_space: Cell::new(false),
             };
-            jobs.extend(planner.list_jobs());
+            jobs.extend(match self.purges.get(&id) {
+                Some(purge) => purge.adjust_jobs(&planner, planner.list_jobs()),
+                None => planner.list_jobs(),
+            });
             if planner.lacks_space.get() {
                 self.blocked_tables.insert(id);
             }

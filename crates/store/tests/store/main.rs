@@ -11,5 +11,6 @@ mod manifest_deltas;
 mod model;
 mod operand_model;
 mod parallel_inserts;
+mod purge;
 mod row_editor;
 mod workload;

@@ -10,6 +10,7 @@ pub mod import;
 pub mod init;
 pub mod member;
 pub mod promote;
+pub mod purge;
 pub mod repair;
 pub mod restore;
 pub mod serve;
@@ -57,6 +58,8 @@ pub enum Command {
     Restore(restore::Options),
     /// Revert one commit or import from a backup, without overwriting later writes.
     Undo(undo::Options),
+    /// Remove the deleted values of a table from the files of all nodes, and wait for them.
+    Purge(purge::Options),
     /// Replace the damaged files of a stopped node, with the help of the other nodes.
     Repair(repair::Options),
     /// Compare the digests of all nodes at one LSN, also under load.
@@ -86,6 +89,7 @@ impl Command {
             Self::Backup(options) => run_to_completion(backup::run(options)),
             Self::Restore(options) => run_to_completion(restore::run(options)),
             Self::Undo(options) => run_to_completion(undo::run(options)),
+            Self::Purge(options) => run_to_completion(purge::run(options)),
             Self::Repair(options) => run_to_completion(repair::run(options)),
             Self::Verify(options) => run_to_completion(verify::run(options)),
             Self::Bench(options) => run_to_completion(bench::run(options)),

@@ -17,6 +17,7 @@ mod commit_stages;
 mod contention;
 mod data_directory;
 mod database_identity;
+mod erasure;
 mod exhaustion;
 mod failover;
 mod format_fixtures;

@@ -26,6 +26,8 @@ pub(super) struct IndexLog {
     /// view that lacks a commit of an earlier epoch is refused anyway.
     blind_change_lsns: BTreeMap<TableId, Lsn>,
     may_have_waiting_index: bool,
+    /// A sweep from an earlier view may be missing rows that a purge must not miss.
+    purge_lsn: Lsn,
     /// Reused for each commit.
     records: Vec<u8>,
     buffer: Vec<u8>,
@@ -36,6 +38,7 @@ impl IndexLog {
         Self {
             blind_change_lsns: BTreeMap::new(),
             may_have_waiting_index: true,
+            purge_lsn: 0,
             records: Vec::new(),
             buffer: Vec::new(),
         }
@@ -171,7 +174,7 @@ impl Sequencer {
         let indexes = tables.flat_map(Table::iter_maintained_indexes);
         let changes = indexes.filter_map(|index| {
             let mut status = index.status.clone();
-            status.accuracy = Accuracy::Unswept;
+            status.accuracy = status.accuracy.max(Accuracy::Unswept);
             if let Some(sweep) = &mut status.sweep {
                 sweep.result = Accuracy::Unswept;
             }
@@ -224,6 +227,29 @@ impl Sequencer {
         }
     }
 
+    /// Makes the next sweep of each index of `table_id` delete all its stale entries. The commit of the purge
+    /// must follow directly.
+    pub(super) fn restart_sweeps_for_purge(
+        &mut self,
+        input: &SequencerInput<'_>,
+        table_id: TableId,
+    ) {
+        let tables = self.catalog.get_table(table_id).into_iter();
+        let indexes = tables.flat_map(Table::iter_maintained_indexes);
+        let changes = indexes
+            .filter(|index| index.status.accuracy != Accuracy::Exact)
+            .map(|index| {
+                let status = IndexStatus {
+                    accuracy: Accuracy::Unpurged,
+                    sweep: None,
+                    ..index.status.clone()
+                };
+                (index.id, status)
+            });
+        self.log_index_changes(input, Vec::new(), changes.collect());
+        self.index_log.purge_lsn = self.builder.get_last().lsn + 1;
+    }
+
     /// Starts the builds whose older imports have ended.
     #[inline]
     pub(super) fn start_waiting_builds(&mut self, input: &SequencerInput<'_>) {
@@ -268,6 +294,7 @@ impl Sequencer {
         let is_building = matches!(index.status.state, IndexState::Building(_));
         if is_building != (work.task == IndexTask::Build)
             || index.status.get_next_key() != Some(&work.start_key)
+            || (!is_building && work.view_lsn < self.index_log.purge_lsn)
         {
             return Err(reject());
         }

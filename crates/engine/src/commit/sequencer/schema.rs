@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use waybill_protocol::limits::MAX_NAME_BYTES;
 use waybill_protocol::{Error, ErrorCode, ExpiryBound, LogMode, SchemaAction, SchemaCommand};
+use waybill_store::TableId;
 use waybill_wal::Lsn;
 
 use super::{Sequencer, SequencerInput};
@@ -62,12 +63,29 @@ impl Sequencer {
                 self.recent_writes.record_expiry(table, lsn);
                 self.imports.insert_guards.record_expiry(table, lsn);
             }
+            SchemaChange::PurgeTable(table, _) => self.prepare_purge(input, table)?,
             SchemaChange::CreateIndex(table, ref mut index) => {
                 index.status.state = self.choose_initial_state(input, table);
             }
             _ => {}
         }
         Ok(self.log_schema_change(change, header))
+    }
+
+    fn prepare_purge(&mut self, input: &SequencerInput<'_>, id: TableId) -> Result<(), Error> {
+        let table = self.catalog.get_table(id).expect("the purge was planned");
+        // Its `FILL` of a dropped column would change a version only on the nodes that have purged that.
+        if let Some(import_id) = self.imports.find_oldest_import()
+            && !table.get_dropped_ids().is_empty()
+            && import_id < table.get_columns_version()
+        {
+            let message = format_args!(
+                "the open import {import_id} can have values of a dropped column; it must end first"
+            );
+            return Err(Error::new(ErrorCode::TryAgain, message));
+        }
+        self.restart_sweeps_for_purge(input, id);
+        Ok(())
     }
 
     fn plan_expiry(

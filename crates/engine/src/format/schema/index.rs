@@ -46,11 +46,18 @@ fn encode_accuracy(accuracy: Accuracy) -> u32 {
         Accuracy::Exact => 1,
         Accuracy::Unswept => 2,
         Accuracy::Sampled => 3,
+        Accuracy::Unpurged => 4,
     }
 }
 
 fn decode_accuracy(number: u32) -> Result<Accuracy, FormatError> {
-    let mut variants = [Accuracy::Exact, Accuracy::Sampled, Accuracy::Unswept].into_iter();
+    let mut variants = [
+        Accuracy::Exact,
+        Accuracy::Sampled,
+        Accuracy::Unswept,
+        Accuracy::Unpurged,
+    ]
+    .into_iter();
     (variants.find(|&accuracy| encode_accuracy(accuracy) == number))
         .ok_or_else(|| FormatError::invalid(format_args!("unknown accuracy {number} of an index")))
 }

@@ -38,6 +38,8 @@ pub enum SchemaChange {
     /// Names the index by its id.
     SetIndexStatus(TableId, IndexStatus),
     ChangeUser(Box<UserChange>),
+    /// Makes each node remove the deleted values of the keys with this prefix from its files.
+    PurgeTable(TableId, Vec<u8>),
 }
 
 #[derive(Clone, Message)]
@@ -46,7 +48,7 @@ struct StoredChange {
     table: u32,
     #[prost(
         oneof = "StoredAction",
-        tags = "2, 3, 4, 5, 6, 7, 8, 9, 10, 16, 17, 18"
+        tags = "2, 3, 4, 5, 6, 7, 8, 9, 10, 16, 17, 18, 19"
     )]
     action: Option<StoredAction>,
 }
@@ -77,6 +79,8 @@ enum StoredAction {
     DropColumn(u32),
     #[prost(message, tag = "10")]
     ChangeUser(StoredUserChange),
+    #[prost(bytes, tag = "19")]
+    PurgeTable(Vec<u8>),
 }
 
 #[derive(Clone, Message)]
@@ -200,6 +204,7 @@ impl SchemaChange {
             Self::ExpireRows(id, lsn) => (*id, StoredAction::ExpireRows(*lsn)),
             Self::SetLogMode(id, mode) => (*id, StoredAction::SetLogsRows(*mode == LogMode::Rows)),
             Self::ChangeUser(change) => (0, StoredAction::ChangeUser((&**change).into())),
+            Self::PurgeTable(id, prefix) => (*id, StoredAction::PurgeTable(prefix.clone())),
             Self::RaiseVersion(name) => (0, StoredAction::RaiseVersion(name.clone())),
         };
         let action = Some(action);
@@ -234,6 +239,7 @@ impl SchemaChange {
                 Self::SetLogMode(table, decode_log_mode(logs_rows))
             }
             StoredAction::ChangeUser(stored) => Self::ChangeUser(Box::new(stored.try_into()?)),
+            StoredAction::PurgeTable(prefix) => Self::PurgeTable(table, prefix),
             StoredAction::RaiseVersion(name) => Self::RaiseVersion(name),
         })
     }

@@ -1,0 +1,116 @@
+//! The purges that this node has replayed but not finished. They are in its checkpoints, and so stay with
+//! the files that need them through a restart, a seed or a restore.
+
+use prost::Message;
+use waybill_store::TableId;
+use waybill_wal::Lsn;
+
+use crate::Table;
+use crate::commit_ids::RETURN_TABLE;
+
+/// With more pending prefixes, the whole table is purged.
+const MAX_PREFIX_COUNT: usize = 64;
+
+/// The purge of one table of the store, which can stand for several commands. A tag is never reused.
+#[derive(Clone, PartialEq, Eq, Message)]
+pub struct PendingPurge {
+    #[prost(uint32, tag = "1")]
+    pub table_id: TableId,
+    #[prost(bytes = "vec", tag = "2")]
+    pub prefix: Vec<u8>,
+    /// The first and the last of those commands.
+    #[prost(uint64, tag = "3")]
+    pub first_lsn: Lsn,
+    #[prost(uint64, tag = "4")]
+    pub last_lsn: Lsn,
+    /// The columns that were dropped by `last_lsn`.
+    #[prost(uint32, repeated, tag = "5")]
+    pub dropped_column_ids: Vec<u32>,
+}
+
+impl PendingPurge {
+    fn covers_keys_of(&self, other: &Self) -> bool {
+        self.table_id == other.table_id && other.prefix.starts_with(&self.prefix)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct PendingPurges(pub Vec<PendingPurge>);
+
+impl PendingPurges {
+    /// Adds the `TABLE.PURGE` at `lsn`. Indexes and returned values have copies of the table's values.
+    pub fn add_command(&mut self, table: &Table, prefix: &[u8], lsn: Lsn) {
+        let create_purge = |table_id| PendingPurge {
+            table_id,
+            first_lsn: lsn,
+            last_lsn: lsn,
+            ..PendingPurge::default()
+        };
+        let prefix_count = self.0.iter().filter(|it| it.table_id == table.id).count();
+        self.add_purge(PendingPurge {
+            prefix: Vec::from(if prefix_count < MAX_PREFIX_COUNT {
+                prefix
+            } else {
+                &[]
+            }),
+            dropped_column_ids: (table.get_dropped_ids().iter().map(|&id| id as u32)).collect(),
+            ..create_purge(table.id)
+        });
+        let index_ids = table.iter_maintained_indexes().map(|index| index.id);
+        (index_ids.chain([RETURN_TABLE])).for_each(|id| self.add_purge(create_purge(id)));
+    }
+
+    fn add_purge(&mut self, mut purge: PendingPurge) {
+        let covered = Vec::from_iter(self.0.extract_if(.., |it| purge.covers_keys_of(it)));
+        purge.first_lsn = (covered.iter().map(|it| it.first_lsn)).fold(purge.first_lsn, Lsn::min);
+        self.0.push(purge);
+    }
+
+    /// Removes the commands that `finished` has served.
+    pub fn remove_finished(&mut self, finished: &PendingPurge) {
+        self.0.retain_mut(|purge| {
+            if finished.covers_keys_of(purge) {
+                purge.first_lsn = purge.first_lsn.max(finished.last_lsn + 1);
+            }
+            purge.first_lsn <= purge.last_lsn
+        });
+    }
+
+    /// Returns the LSN of the first unfinished command.
+    pub fn get_first_lsn(&self) -> Option<Lsn> {
+        self.0.iter().map(|purge| purge.first_lsn).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finished_purge_serves_only_earlier_commands_within_its_prefix() {
+        let create_purge = |prefix: &str, lsn| PendingPurge {
+            prefix: prefix.into(),
+            first_lsn: lsn,
+            last_lsn: lsn,
+            ..PendingPurge::default()
+        };
+        let mut purges = PendingPurges::default();
+        for (prefix, lsn) in [("ab", 1), ("a", 2), ("b", 3), ("a", 5)] {
+            purges.add_purge(create_purge(prefix, lsn));
+        }
+        assert_eq!(purges.0.len(), 2);
+        for (prefix, lsn, expected) in [
+            ("ab", 1, Some(1)),
+            ("a", 3, Some(3)),
+            ("b", 3, Some(4)),
+            ("a", 5, None),
+        ] {
+            purges.remove_finished(&create_purge(prefix, lsn));
+            assert_eq!(
+                purges.get_first_lsn(),
+                expected,
+                "prefix={prefix} lsn={lsn}"
+            );
+        }
+    }
+}

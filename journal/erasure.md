@@ -1,0 +1,40 @@
+# Erasing a value by a deadline
+
+In a trial as a new user, a deleted recipient was still in the feed and in a table file after three checkpoints. Nobody could say when it would be gone: one tombstone never makes a merge due, and an idle node never fills a log segment.
+
+## Where a value lives
+
+Each of these would have outlived a plain "merge all runs".
+
+| Copy | Why it stays | Handling |
+|---|---|---|
+| A file that overlaps no other | A merge moves it unread, with its dictionary and dropped columns | A purge moves no file, and trains new symbols |
+| Spare table files | A busy node keeps them for reuse. A new file in such space has the old bytes until it is finished | No spares during a purge, which ends only when every older file is listed or removed |
+| Files that a snapshot or a backup holds | | The same condition |
+| `manifest.base` | It has sampled keys, and an index's keys are values | Removed at the end |
+| Stale index entries | A sweep only samples rows that are not in memory | A new accuracy forces one complete sweep. Dropping them locally would have given the nodes different entries |
+| Returned values of commit ids | Ids age only while commits are acknowledged, so never on an idle database | The purge waits for their expiry. `waybill purge` sends empty commits; the server sending them would have weakened the promise to clients that are cut off |
+| Dropped columns | No merge filters them | The purge does. An open import's `FILL` of such a column would then change a version on some nodes only, so the command waits for older imports |
+| Recycled log segments | The old frames stay behind the new ones | No recycling with `--log-max-age` |
+| The repository of an idle database | Each new checkpoint replaced the previous one of the same LSN, and so none ever became older than `--keep-time` | The first checkpoint of a state now stays until it has that age. The time of its last frame was tried first, and would have mixed three clocks |
+
+The cache's warm-up lists are only in memory.
+
+## Where the progress is
+
+| Option | Verdict |
+|---|---|
+| A request to each node | Misses a node that is down, and one that is seeded from unpurged files |
+| A logged command, and its prefix in the catalog | The catalog is the same on all nodes, so the prefix, which may be a name, would stay for good |
+| A mark on each run | A new manifest version |
+| A logged command, and a list of unfinished purges in the node's checkpoint (chosen) | The list travels with exactly the files that need it. The store keeps nothing durable, so a restart repeats the merge |
+
+## A prefix
+
+Keeping "files that do not overlap the prefix" in a whole merge saves nothing when the writes are scattered. Filtering each file by itself is not enough either, because an update is a patch on the old row.
+So one step folds the prefix of all runs into a new run, and rewrites one file per run without it.
+
+## The age of the log
+
+The retention's samples restart with the process, so a node that restarts daily would never reach 30 days. The bound therefore also uses the commit times in the frames. A wrong clock can then only remove log that recovery does not need.
+Removing the open segment as soon as its first frame is old would also take the newest frame from followers, so segments are closed at 1/16 of the age, and removed at 7/8.
