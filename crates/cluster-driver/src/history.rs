@@ -12,6 +12,7 @@ use waybill_engine::{Epoch, is_same_generation};
 use waybill_replication::{JUMP_LENGTH, NodeState, NodeStatus};
 use waybill_wal::{DatabaseId, Lsn};
 
+use crate::elections::Elections;
 use crate::{NodeDriver, NodeIndex};
 
 /// A property of all histories in which at most one node has an old or second directory.
@@ -33,6 +34,9 @@ pub enum Invariant {
     /// `UniqueLsn` also holds for those commits. Only a clone that runs beside its original, or a
     /// clock that goes back, can break this.
     UniqueUnshippedLsn,
+    /// An election after a term with k = 0 and several voters has the vote of a disk that has led that
+    /// term or a later one, unless it is forced.
+    LastPrimaryVote,
     /// A node that reports a lag has applied all that was acknowledged longer ago than that. Only a
     /// promotion without a majority, or a clock that stops, can break this.
     FreshRead,
@@ -99,6 +103,7 @@ struct EpochTree {
     acknowledgements: Vec<(Duration, LogEnd)>,
     latest_reads: BTreeMap<NodeIndex, LatestRead>,
     answered_read_count: u64,
+    elections: Elections,
     /// The first violation of each invariant.
     violations: BTreeMap<Invariant, String>,
 }
@@ -124,9 +129,10 @@ impl History {
         tree.record_epochs(&epochs, index);
         let durable_lsn = database.get_log().get_durable_position().lsn;
         if let Some(end) = tree.find_log_end(&epochs, durable_lsn) {
-            let vote = (status.term > tree.get_rank(end).0)
-                .then(|| node.describe_member(driver.get_time()).vote);
-            let vote_term = vote.flatten().map(|(term, _)| term);
+            let state = (status.term > tree.get_rank(end).0)
+                .then(|| node.describe_member(driver.get_time()));
+            state.iter().for_each(|it| tree.elections.record_vote(it));
+            let vote_term = state.and_then(|state| state.vote).map(|(term, _)| term);
             tree.machines.insert(index, (vote_term, end));
             if database.is_synchronous()
                 && epochs.last() == Some(&tree.records[end.epoch_index].epoch)
@@ -134,6 +140,9 @@ impl History {
                 let lsn = &mut tree.records[end.epoch_index].synchronous_lsn;
                 *lsn = durable_lsn.max(*lsn);
             }
+        }
+        if let (Some(membership), Some(epoch)) = (&status.membership, epochs.last()) {
+            tree.elections.record_membership(epoch.term, membership);
         }
         if let (Ok(_), Some(epoch)) = (node.get_writable(), epochs.last()) {
             tree.record_writable_epoch(tree.indexes_by_id[&epoch.id]);
@@ -153,6 +162,14 @@ impl History {
             tree.poll_latest_read(index, node, &epochs, database.get_applied_lsn());
         } else {
             tree.latest_reads.remove(&index);
+        }
+    }
+
+    /// Records the vote of a node whose state [`Self::record_node`] does not get.
+    pub fn record_vote(&mut self, driver: &NodeDriver) {
+        if let Some(DatabaseId(id)) = driver.get_status().database_id {
+            let state = driver.node.describe_member(driver.get_time());
+            self.0.entry(id).or_default().elections.record_vote(&state);
         }
     }
 
@@ -377,6 +394,11 @@ impl EpochTree {
         if !std::mem::replace(&mut self.records[epoch_index].has_accepted_writes, true) {
             for earlier_index in 0..self.records.len() {
                 self.check_commits(earlier_index, epoch_index);
+            }
+            let epoch = self.records[epoch_index].epoch;
+            if let Some(term) = self.elections.record_primary(epoch.term) {
+                let detail = format!("{epoch:?} lacks the vote of the primary of term {term}");
+                self.add_violation(Invariant::LastPrimaryVote, detail);
             }
         }
     }

@@ -6,6 +6,7 @@
 
 mod clock;
 mod description;
+mod elections;
 mod history;
 mod network;
 mod node_driver;

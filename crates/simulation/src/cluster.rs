@@ -8,6 +8,7 @@ use rand::seq::IteratorRandom;
 use waybill_engine::{Database, compute_digest};
 use waybill_replication::State;
 
+use crate::early_shipping::check_early_shipping;
 use crate::lost_nodes::MemberAges;
 use crate::node::Machine;
 use crate::reads::{are_indexes_settled, check_whole_view};
@@ -220,6 +221,7 @@ impl Cluster {
             machine.run_step(world)?;
             self.member_ages.record_step(machine);
             self.declarations.record_step(machine);
+            check_early_shipping(&self.machines, choice / MACHINE_WEIGHT)?;
             return Ok(());
         }
         // A deposed primary accepts writes until it learns of its successor.

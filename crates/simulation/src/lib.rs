@@ -22,6 +22,7 @@
 
 mod bit_flips;
 mod cluster;
+mod early_shipping;
 mod faults;
 mod lost_nodes;
 mod model;

@@ -21,6 +21,8 @@ pub enum Check {
     UniqueLsn,
     /// See [`Invariant::ForcedLoss`].
     ForcedLoss,
+    /// See [`Invariant::LastPrimaryVote`].
+    LastPrimaryVote,
     /// A request commits at most once, and never after its rejection or `COMMIT.RESOLVE`.
     ExactlyOnce,
     /// Each commit and each reply agrees with a serial execution in log order.
@@ -62,6 +64,7 @@ impl From<InvariantViolation> for Violation {
             Invariant::NoLoss | Invariant::NoUnshippedLoss => Check::NoLoss,
             Invariant::FreshRead | Invariant::LatestRead => Check::Freshness,
             Invariant::UniqueLsn | Invariant::UniqueUnshippedLsn => Check::UniqueLsn,
+            Invariant::LastPrimaryVote => Check::LastPrimaryVote,
             Invariant::ForcedLoss => Check::ForcedLoss,
         };
         Self { check, detail }

@@ -213,6 +213,9 @@ impl Machine {
             self.index,
             self.running.as_ref().map(|(_, observer)| observer.state),
         );
+        if let Some((process, _)) = &self.running {
+            world.history.record_vote(&process.driver);
+        }
         // A switch to a seed replaces the log, and recovery continues an interrupted switch.
         let has_own_log =
             state.is_some_and(|state| !matches!(state, State::Recovering | State::Reseeding));
@@ -406,6 +409,7 @@ impl Machine {
                 };
                 if !agrees_with_history(&database, &world.model) {
                     self.has_held_fork = true;
+                    world.history.record_vote(&process.driver);
                     break;
                 }
                 self.may_hold_fork = false;
