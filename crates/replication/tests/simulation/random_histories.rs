@@ -27,6 +27,8 @@ const MAX_PARTITION: Duration = Duration::from_secs(12);
 enum DiskFaults {
     /// One node returns to earlier states of its disk.
     Rollbacks,
+    /// The same for an asynchronous primary whose first followers have no vote.
+    SoleVoterRollbacks,
     /// A second process starts on an earlier state of one disk.
     Clone,
     /// Disks are emptied, and the operator uses each override at any time.
@@ -59,17 +61,28 @@ impl Run {
         let sync_follower_count = *[None, Some(0), Some(1), Some(2)]
             .choose(&mut random)
             .unwrap();
+        let is_sole_voter = disk_faults == DiskFaults::SoleVoterRollbacks;
+        let sync_follower_count = if is_sole_voter {
+            Some(0)
+        } else {
+            sync_follower_count
+        };
         let mut cluster =
             Cluster::new_with_sync_follower_count(sync_follower_count.filter(|&k| k == 0));
         for _ in 0..random.random_range(sync_follower_count.unwrap_or(0).max(1)..5) {
-            cluster.add_follower(PRIMARY);
+            let index = cluster.add_follower(PRIMARY);
+            if is_sole_voter {
+                cluster.machines[index].options.declines_vote = true;
+                cluster.restart_node(index, None);
+                cluster.run_for(Duration::from_secs(1));
+            }
         }
         if let Some(count) = sync_follower_count {
             cluster.set_sync_follower_count(count);
         }
         cluster.run_for(Duration::from_secs(1));
         let target = random.random_range(0..2 * cluster.machines.len());
-        let target = target.saturating_sub(cluster.machines.len());
+        let target = target.saturating_sub(cluster.machines.len()) * usize::from(!is_sole_voter);
         Self {
             snapshots: vec![cluster.machines[target].disk.clone_disk()],
             cluster,
@@ -167,7 +180,9 @@ impl Run {
         let snapshot = self.snapshots.last().unwrap().clone_disk();
         self.has_disk_fault = true;
         match self.disk_faults {
-            DiskFaults::Rollbacks => cluster.restart_node(self.target, Some(snapshot)),
+            DiskFaults::Rollbacks | DiskFaults::SoleVoterRollbacks => {
+                cluster.restart_node(self.target, Some(snapshot))
+            }
             DiskFaults::Clone if self.clone_index.is_some() => {}
             DiskFaults::Clone => {
                 let clone = cluster.add_machine(snapshot, None);
@@ -398,4 +413,9 @@ fn clone_of_one_disk_violates_no_invariant() {
 #[test]
 fn overrides_at_any_time_violate_no_invariant() {
     check_seeds(DiskFaults::Overrides);
+}
+
+#[test]
+fn rollbacks_of_a_sole_voter_violate_no_invariant() {
+    check_seeds(DiskFaults::SoleVoterRollbacks);
 }
