@@ -379,9 +379,12 @@ fn check_seed(seed: u64, disk_faults: DiskFaults) {
         run.has_disk_fault && run.has_target_led && disk_faults != DiskFaults::Overrides;
     if run.was_asynchronous && has_old_primary_disk {
         run.cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
-        if disk_faults == DiskFaults::Clone {
-            (run.cluster).permit_violations(&[Invariant::UniqueUnshippedLsn]);
-        }
+        run.cluster.permit_violations(match disk_faults {
+            DiskFaults::Clone => &[Invariant::UniqueUnshippedLsn],
+            // No other node knows of a term whose frames were all lost, so the same node leads it again.
+            DiskFaults::SoleVoterRollbacks => &[Invariant::SinglePrimary],
+            DiskFaults::Rollbacks | DiskFaults::Overrides => &[],
+        });
     }
 }
 

@@ -302,7 +302,8 @@ fn no_frame_is_shipped_while_its_sync_is_held() {
     let follower = Node::create_follower(&proxy.address);
     for (index, pattern) in COMMIT_SYNCS.into_iter().enumerate() {
         let mut client = primary.connect();
-        let lsn = client.put_rows(&format!("synced-{index}"), 1);
+        // Like the held commit, this one is too short for the compression of a slow link to hide its key.
+        let lsn = client.execute_for_number(&format!("COMMIT - PUT t synced-{index} 0"));
         follower.assert_same_data(&primary);
         assert!(proxy.has_received(&format!("synced-{index}")));
         let hold = primary.disk.get_file_system().hold_syncs(pattern);
