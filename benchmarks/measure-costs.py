@@ -36,7 +36,7 @@ from node_counters import (
 )
 
 Record = dict[str, Any]
-READ_THREAD_COUNTERS = ("cpu:io", "cpu:disk-read")
+READ_THREAD_COUNTERS = ("cpu:io", "cpu:disk-read", "cpu:read-ring")
 COUNTER_BY_PURPOSE = {
     "log": "log",
     "witness": "written:witness",
