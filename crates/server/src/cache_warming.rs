@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::stream::{FuturesUnordered, StreamExt, TryStreamExt, iter};
 use parking_lot::Mutex;
 use tokio::task::{spawn_blocking, yield_now};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 use waybill_client::{Command, Connection, Connector, Value};
 use waybill_engine::Database;
 use waybill_replication::{NodeStatus, Role, State};
@@ -27,7 +27,9 @@ const MIN_UNCACHED_SHARE: f64 = 0.1;
 /// The longest time for which a follower is not ready.
 const WARM_UP_TIMEOUT: Duration = Duration::from_secs(7);
 /// The time in which a peer must answer `INFO` to be a source.
-const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same, once a follower that answers reads has done so.
+const SHORT_PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The pause between two passes of a voter.
 const STANDBY_INTERVAL: Duration = Duration::from_secs(10);
@@ -174,8 +176,16 @@ async fn choose_source(status: &NodeStatus, connector: &Connector) -> Result<Con
     let probes = addresses
         .iter()
         .map(|address| probe_peer(address, status, connector));
-    let results: Vec<_> = FuturesUnordered::from_iter(probes).collect().await;
-    let best = results.into_iter().flatten().max_by_key(|(_, rank)| *rank);
+    let (mut probes, mut sources) = (FuturesUnordered::from_iter(probes), Vec::new());
+    let start_time = tokio::time::Instant::now();
+    let mut deadline = start_time + PROBE_TIMEOUT;
+    while let Ok(Some(result)) = timeout_at(deadline, probes.next()).await {
+        if let Ok((_, (true, _))) = result {
+            deadline = start_time + SHORT_PROBE_TIMEOUT;
+        }
+        sources.extend(result);
+    }
+    let best = sources.into_iter().max_by_key(|(_, rank)| *rank);
     Ok(best.context("no peer has answered")?.0)
 }
 

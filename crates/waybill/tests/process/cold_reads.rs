@@ -97,18 +97,31 @@ fn burst_of_cold_reads_stays_within_the_descriptors_of_table_files() {
         format!(" GET t{table_index} {key:05}")
     };
     let generate_read = |()| format!("READ{}", (0..8).map(generate_query).collect::<String>());
+    let is_answer = |reply: &str| {
+        let overloads = [
+            "TRYAGAIN the disk is overloaded",
+            "TRYAGAIN the read has run for",
+        ];
+        let is_refused = overloads.iter().any(|start| reply.starts_with(start));
+        assert!(reply.starts_with('[') || is_refused, "{reply}");
+        !is_refused
+    };
 
     for _ in 0..3 {
+        let mut unanswered_reads = Vec::new();
         for client in &mut clients {
             evict_table_files(&primary);
             let reads = [(); PIPELINE_DEPTH].map(generate_read);
             client.send(&reads.each_ref().map(String::as_str));
+            unanswered_reads.extend(reads);
         }
-        for client in &mut clients {
-            for reply in (0..PIPELINE_DEPTH).map(|_| client.receive()) {
-                let is_refused = reply.starts_with("TRYAGAIN the disk is overloaded");
-                assert!(reply.starts_with('[') || is_refused, "{reply}");
-            }
+        let mut indexes = 0..;
+        unanswered_reads
+            .retain(|_| !is_answer(&clients[indexes.next().unwrap() / PIPELINE_DEPTH].receive()));
+        for read in unanswered_reads {
+            wait_until("a refused read is answered", || {
+                is_answer(&clients[0].execute(&read))
+            });
         }
     }
     assert!(!primary.read_stderr().contains("Too many open files"));
