@@ -69,15 +69,6 @@ pub struct GetPlan<'a> {
 }
 
 impl GetPlan<'_> {
-    /// Returns the result if the row cache has it, as a future for [`waybill_store::run_interleaved`].
-    #[inline]
-    pub fn find_cached_row<'v>(
-        &self,
-        view: &'v View,
-    ) -> impl Future<Output = Option<Option<Row<'v>>>> {
-        view.find_cached_row(self.table.id, self.key)
-    }
-
     /// Returns the row, as a future for [`waybill_store::run_interleaved`].
     #[inline]
     pub fn find_row<'v>(

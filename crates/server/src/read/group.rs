@@ -3,13 +3,12 @@
 use std::mem;
 use std::ops::Range;
 
-use smallvec::SmallVec;
 use waybill_engine::View;
 use waybill_protocol::{Arguments, Error, ProtocolVersion, ReplyWriter};
 use waybill_query::{Plan, ReadSource};
 use waybill_store::{IoMode, LOOKUP_BATCH_LENGTH, run_interleaved};
 
-use super::query::{Lookup, ReadContext, ReadGuard, ReplySink, look_up_query, probe_row_cache};
+use super::query::{Lookup, ReadContext, ReadGuard, ReplySink, look_up_query};
 use super::{Interruption, MAX_INLINE_ARGUMENT_COUNT};
 use crate::counters;
 
@@ -82,20 +81,7 @@ impl<'a> Group<'a> {
         (self.lookups).resize_with(self.queries.len(), || Ok(Lookup::Skipped));
         let mut context = self.context;
         context.source.io_mode = IoMode::CacheOnly;
-        let mut missed_indexes = SmallVec::<[usize; 2 * LOOKUP_BATCH_LENGTH]>::new();
-        run_interleaved(
-            &self.queries,
-            |plan| probe_row_cache(plan, context.source.view),
-            |index, lookup| match lookup {
-                Some(lookup) => self.lookups[index] = Ok(lookup),
-                None => missed_indexes.push(index),
-            },
-        );
-        if missed_indexes.is_empty() {
-            return;
-        }
-        let finish = |position: usize, mut lookup| {
-            let index = missed_indexes[position];
+        let finish = |index, mut lookup| {
             if matches!(lookup, Err(Interruption::WouldBlock)) {
                 note_miss(index);
                 // Rows from the disk can be large, so they are loaded one at a time.
@@ -105,8 +91,7 @@ impl<'a> Group<'a> {
             }
             self.lookups[index] = lookup;
         };
-        let plans = missed_indexes.iter().map(|&index| &self.queries[index]);
-        run_interleaved(plans, |plan| look_up_query(plan, context), finish);
+        run_interleaved(&self.queries, |plan| look_up_query(plan, context), finish);
     }
 
     fn write_results(

@@ -3,7 +3,7 @@
 
 use std::ops::ControlFlow;
 
-use waybill_engine::{Table, View};
+use waybill_engine::Table;
 use waybill_protocol::{ProtocolVersion, ReplyWriter};
 use waybill_query::{FindPlan, Plan, ReadSource, RowSink, ScanPlan, SelectedColumn, WorkBudget};
 use waybill_store::{CachedRows, IoMode, Row, run_alone};
@@ -57,18 +57,6 @@ impl<F: FnMut(usize) -> Result<(), Interruption>> ReadGuard<F> {
     }
 }
 
-/// An interleaved lookup in the row cache alone. It precedes [`look_up_query`], whose future takes
-/// several kilobytes to create and to move.
-pub async fn probe_row_cache<'a>(plan: &Plan<'a>, view: &'a View) -> Option<Lookup<'a>> {
-    match plan {
-        Plan::Get(get) => get.find_cached_row(view).await.map(Lookup::Row),
-        Plan::Scan(scan) if scan.limit <= MAX_SHORT_SCAN_ROW_COUNT => {
-            scan.find_cached_rows(view).await.map(Lookup::CachedRows)
-        }
-        Plan::Scan(_) | Plan::Find(_) | Plan::Schema { .. } => Some(Lookup::Skipped),
-    }
-}
-
 /// An interleaved lookup.
 pub async fn look_up_query<'a>(
     plan: &Plan<'a>,
@@ -77,6 +65,9 @@ pub async fn look_up_query<'a>(
     match plan {
         Plan::Get(get) => Ok(Lookup::Row(get.find_row(context.source).await?)),
         Plan::Scan(scan) if scan.limit <= MAX_SHORT_SCAN_ROW_COUNT => {
+            if let Some(rows) = scan.find_cached_rows(context.source.view).await {
+                return Ok(Lookup::CachedRows(rows));
+            }
             let mut rows = Vec::with_capacity(TYPICAL_SCAN_BYTES);
             let mut writer = ReplyWriter::new(&mut rows, context.version);
             let mut guard =

@@ -131,15 +131,6 @@ impl<S> View<S> {
         Ok(row)
     }
 
-    /// Returns what [`Self::find_row`] does if the row cache knows that. Its future is much smaller.
-    pub async fn find_cached_row(&self, table: TableId, key: &[u8]) -> Option<Option<Row<'_>>> {
-        let table = self.find_table(table)?;
-        match table.cache.find_row(key, self.get_position(table)).await {
-            Probe::Hit(rows) => Some(rows.into_row_entry().map(Row::from_cache_entry)),
-            _ => None,
-        }
-    }
-
     /// Calls `visit` with the key, version and value of each row of `scan`, until it returns `Break`.
     ///
     /// An error can follow some calls of `visit`. In [`IoMode::CacheOnly`], a scan also returns
