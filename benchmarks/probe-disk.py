@@ -1,63 +1,114 @@
 #!/usr/bin/env python3
-"""Appends to one file at a fixed rate with direct I/O, and prints the disk's stalls as CSV.
+"""Sends a disk the requests of a loaded cluster, and prints the latency of its syncs as CSV.
 
-After each append, it also overwrites one block of another file and syncs it, as a log does.
-A disk that stalls this one writer delays the syncs of any database by as much.
+Three processes append groups to a log, sync it, and then overwrite and sync a witness block.
+Five others write table files in large requests. All use direct I/O, at a fixed total rate.
+A disk that stalls these writers delays the commits of any database by as much.
 """
 
 import argparse
+import itertools
 import mmap
 import os
 import statistics
 import tempfile
 import time
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
 
-WRITE_BYTES = 1 << 20
 BLOCK_BYTES = 4096
-WINDOW_S = 5
-STALL_S = 0.005
+FILE_BYTES = 64 << 20
+GROUP_BYTES = 48 << 10
+BULK_BYTES = 256 << 10
+REQUEST_BYTES = [GROUP_BYTES] * 3 + [BULK_BYTES] * 5
+GROUPS_PER_S = 600
 
 
-def time_writes(
-    descriptors: list[int], write_count: int, interval_s: float
+def open_direct(path: Path) -> int:
+    return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
+
+
+def list_extents(
+    prefix: Path, request_bytes: int, file_count: int, is_removing: bool
+) -> Iterator[tuple[int, int]]:
+    """Yields the descriptor and offset of each request, cycling through `file_count` files."""
+    for index in itertools.cycle(range(file_count)):
+        path = prefix.with_suffix(f".{index}")
+        if is_removing:
+            path.unlink(missing_ok=True)
+        descriptor = open_direct(path)
+        os.posix_fallocate(descriptor, 0, FILE_BYTES)
+        for offset in range(0, FILE_BYTES - request_bytes + 1, request_bytes):
+            yield descriptor, offset
+        os.fdatasync(descriptor)
+        os.close(descriptor)
+
+
+def run_writer(
+    prefix: Path, request_bytes: int, start: float, options: argparse.Namespace
 ) -> list[tuple[float, float]]:
-    """Returns the durations of `write_count` appends, `interval_s` apart, and of the syncs."""
-    block = mmap.mmap(-1, WRITE_BYTES)  # O_DIRECT needs an aligned buffer.
-    block.write(os.urandom(WRITE_BYTES))
-    durations_s, window_start = [], time.monotonic()
-    for index in range(write_count):
-        time.sleep(max(0, window_start + index * interval_s - time.monotonic()))
-        start = time.monotonic()
-        os.write(descriptors[0], block)
-        sync_start = time.monotonic()
-        os.pwrite(descriptors[1], memoryview(block)[:BLOCK_BYTES], 0)
-        os.fdatasync(descriptors[1])
-        durations_s.append((sync_start - start, time.monotonic() - sync_start))
-    return durations_s
+    """Returns the start and the duration in seconds of each request, with its syncs."""
+    is_log = request_bytes == GROUP_BYTES
+    log_rate = GROUP_BYTES * GROUPS_PER_S
+    bulk_rate = (options.rate * 1e6 - log_rate * 3) / 5
+    rate = log_rate if is_log else bulk_rate
+    file_count = max(1, round(options.size * 1e9 * rate / (options.rate * 1e6) / FILE_BYTES))
+    buffer = mmap.mmap(-1, request_bytes)  # O_DIRECT needs an aligned buffer.
+    buffer.write(os.urandom(request_bytes))
+    witness = open_direct(prefix)
+    samples, due = [], start
+    for descriptor, offset in list_extents(prefix, request_bytes, file_count, options.remove):
+        time.sleep(max(0, due - time.monotonic()))
+        request_start = time.monotonic()
+        if request_start > start + options.duration:
+            break
+        os.pwrite(descriptor, buffer, offset)
+        if is_log:
+            os.fdatasync(descriptor)
+            os.pwrite(witness, memoryview(buffer)[:BLOCK_BYTES], 0)
+            os.fdatasync(witness)
+        samples.append((request_start - start, time.monotonic() - request_start))
+        due = max(due + request_bytes / rate, request_start - 0.1)
+    return samples
+
+
+def print_windows(results: list[list[tuple[float, float]]], options: argparse.Namespace) -> None:
+    print("start_s,mb_per_s,group_p50_ms,group_p99_ms,group_max_ms")
+    for start in range(0, options.duration, options.window):
+        byte_count, durations_s = 0, []
+        for request_bytes, samples in zip(REQUEST_BYTES, results, strict=True):
+            window = [duration for at, duration in samples if start <= at < start + options.window]
+            byte_count += request_bytes * len(window)
+            durations_s += window if request_bytes == GROUP_BYTES else []
+        percentiles = statistics.quantiles(durations_s, n=100)
+        figures = (f"{s * 1e3:.1f}" for s in (percentiles[49], percentiles[98], max(durations_s)))
+        print(start, round(byte_count / options.window / 1e6), *figures, sep=",")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", help="holds the files, which are removed afterwards")
-    parser.add_argument("--rate", type=int, default=250, help="MiB per second (default: 250)")
-    parser.add_argument("--size", type=int, default=20, help="GiB in total (default: 20)")
+    parser.add_argument("--rate", type=int, default=400, help="MB per second (default: 400)")
+    parser.add_argument("--duration", type=int, default=60, help="seconds (default: 60)")
+    parser.add_argument("--window", type=int, default=5, help="seconds per line (default: 5)")
+    parser.add_argument(
+        "--size", type=float, default=30, help="GB after which files are reused (default: 30)"
+    )
+    parser.add_argument(
+        "--remove", action="store_true", help="replace old files instead of overwriting them"
+    )
     options = parser.parse_args()
-    print("start_gib,stalls_per_s,append_median_ms,append_max_ms,sync_median_ms,sync_max_ms")
     with (
-        tempfile.NamedTemporaryFile(dir=options.directory) as file,
-        tempfile.NamedTemporaryFile(dir=options.directory) as synced_file,
+        tempfile.TemporaryDirectory(dir=options.directory) as directory,
+        ProcessPoolExecutor(len(REQUEST_BYTES)) as executor,
     ):
-        paths = (file.name, synced_file.name)
-        descriptors = [os.open(path, os.O_WRONLY | os.O_DIRECT) for path in paths]
-        while (written_gib := os.fstat(descriptors[0]).st_size / 2**30) < options.size:
-            pairs = time_writes(descriptors, options.rate * WINDOW_S, 1 / options.rate)
-            stall_rate = sum(max(pair) > STALL_S for pair in pairs) / WINDOW_S
-            figures = (
-                f"{summarize(durations_s) * 1e3:.2f}"
-                for durations_s in zip(*pairs, strict=True)
-                for summarize in (statistics.median, max)
-            )
-            print(f"{written_gib:.1f}", stall_rate, *figures, sep=",", flush=True)
+        start = time.monotonic() + 0.5
+        futures = [
+            executor.submit(run_writer, Path(directory, str(index)), request_bytes, start, options)
+            for index, request_bytes in enumerate(REQUEST_BYTES)
+        ]
+        print_windows([future.result() for future in futures], options)
 
 
 if __name__ == "__main__":
