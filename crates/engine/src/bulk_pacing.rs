@@ -10,15 +10,6 @@ use waybill_wal::{Lsn, SpareSpace};
 
 use crate::{Database, DiskLevel};
 
-macro_rules! x {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).map_or($default, |text| text.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-
 /// The time constant of the measured rates.
 const AVERAGING_SECONDS: f64 = 3.0;
 /// Below this insert rate, a flush is so rare that it may as well end early.
@@ -94,7 +85,7 @@ impl Demand {
         (self.pressure < UNPACED_PRESSURE).then(|| BulkPace {
             idle_ratio: 1.0 - urgency,
             max_bytes_per_second: (self.regular_bytes_per_second)
-                .map_or(f64::INFINITY, |rate| rate / (1.0 - urgency * x!("X_URGENCY", 1.0))),
+                .map_or(f64::INFINITY, |rate| rate / (1.0 - urgency)),
         })
     }
 }
@@ -120,8 +111,7 @@ impl Database {
                 self.estimate_table_write_rate(insert_rate)
                     + zero_filling_rate
                     + pacing.paid_merges.lock().bytes_per_second
-                    + self.get_scrub_bytes_per_second() * x!("X_SCRUB", 1.0)
-                    + self.store.get_queued_staged_bytes() as f64 / x!("X_STAGED", 1e9)
+                    + self.get_scrub_bytes_per_second()
             }),
             replay_fraction: self.log.get_frame_bytes_after(checkpoint_lsn) as f64
                 / self.options.checkpoint_interval_bytes as f64,
@@ -132,8 +122,7 @@ impl Database {
 
     /// Returns the bytes per second that keep flushes and merges on time.
     fn estimate_table_write_rate(&self, insert_rate: f64) -> f64 {
-        let merges = (self.store.count_running_merges() as f64).min(x!("X_MERGE", 9.0));
-        let factor = x!("X_FLUSH", FLUSH_RATE_FACTOR) + merges;
+        let factor = FLUSH_RATE_FACTOR + self.store.count_running_merges() as f64;
         factor * insert_rate * self.store.estimate_flush_ratio()
             + self.store.get_unfinished_work_bytes() as f64 / UNFINISHED_WORK_SECONDS
     }
@@ -141,7 +130,7 @@ impl Database {
     /// Only a node whose syncs delay replies, and whose disk has room, writes a new segment twice.
     pub(crate) fn choose_spare_space(&self) -> SpareSpace {
         let insert_rate = self.background.pacing.inserts.lock().bytes_per_second;
-        match self.is_sync_awaited() && insert_rate <= x!("X_ZERO", MAX_ZERO_FILLING_BYTES_PER_SECOND) {
+        match self.is_sync_awaited() && insert_rate <= MAX_ZERO_FILLING_BYTES_PER_SECOND {
             true => SpareSpace::ZeroFilled,
             false => SpareSpace::Allocated,
         }

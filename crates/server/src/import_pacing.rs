@@ -18,15 +18,6 @@ use waybill_replication::Node;
 
 use crate::counters::{BUCKET_COUNT, LATENCY_BOUNDS_MICROS, Totals};
 
-macro_rules! x {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).map_or($default, |text| text.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-
 /// The unsent log, along the path to any follower, that makes parts wait.
 const PACING_BACKLOG_BYTES: u64 = 3 << 20;
 /// No connection's import is slowed below this rate.
@@ -100,7 +91,6 @@ fn get_p99_bound_micros(counts: &LatencyCounts) -> u64 {
 struct RateController {
     /// `None` while commits are too rare to limit imports.
     bytes_per_second: Option<f64>,
-    cap: f64,
     target_p99_micros: u64,
     next_part_time: Instant,
     sample_start_time: Instant,
@@ -112,7 +102,6 @@ impl RateController {
     fn new(now: Instant) -> Self {
         Self {
             bytes_per_second: None,
-            cap: 1e9,
             target_p99_micros: MIN_TARGET_P99_MICROS,
             next_part_time: now,
             sample_start_time: now,
@@ -152,7 +141,6 @@ impl RateController {
         };
         self.bytes_per_second =
             rate.map(|rate| rate.clamp(MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND));
-        self.cap = x!("X_IMPORT", 1e9);
     }
 
     /// Returns whether a part may be logged now, and if so counts it.
@@ -164,7 +152,7 @@ impl RateController {
             return false;
         }
         self.next_part_time = self.next_part_time.max(now - MAX_BURST)
-            + Duration::from_secs_f64(part_bytes as f64 / rate.min(self.cap));
+            + Duration::from_secs_f64(part_bytes as f64 / rate);
         true
     }
 }
