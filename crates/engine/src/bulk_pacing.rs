@@ -1,5 +1,6 @@
 //! Chooses how fast a node issues bulk I/O: as evenly as its load allows, because each request that
-//! is queued on the device delays the log's syncs. `journal/even-bulk-writes.md` has the measurements.
+//! is queued on the device delays the log's syncs, and many devices sustain far less than a burst.
+//! `journal/even-bulk-writes.md` and `journal/sustained-writes.md` have the measurements.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -15,13 +16,19 @@ const AVERAGING_SECONDS: f64 = 3.0;
 /// Below this insert rate, a flush is so rare that it may as well end early.
 const MIN_LIMITED_BYTES_PER_SECOND: f64 = 1e6;
 /// Flushes get this multiple of the rate that they need, and so end before the next one is due. Each
-/// running merge adds that rate once, because each level of merges rewrites the flushed bytes once.
-const FLUSH_RATE_FACTOR: f64 = 1.75;
+/// running merge gets as much, because each level of merges rewrites the flushed bytes once.
+const RATE_MARGIN_FACTOR: f64 = 1.25;
+/// The rows of imports add the rate that would flush them in this time. They would otherwise delay the
+/// next checkpoint until its backlog lifts the limit, on all nodes at once.
+const IMPORT_FLUSH_SECONDS: f64 = 20.0;
 /// Unfinished work adds the rate that would end it in this time. The merges and removals that follow a
 /// large import or deletion would otherwise take hours beside a light load.
 const UNFINISHED_WORK_SECONDS: f64 = 120.0;
-/// Above this insert rate, a second write of the log costs a sync more than its file system metadata.
-const MAX_ZERO_FILLING_BYTES_PER_SECOND: f64 = 32e6;
+/// Above this insert rate, a second write of the log costs a sync more than its file system metadata,
+/// and recycled segments replace new ones within minutes.
+const MAX_ZERO_FILLING_INSERT_RATE: f64 = 16e6;
+/// Only an import makes the log exceed this rate while the inserts stay below theirs.
+const MAX_ZERO_FILLING_LOG_RATE: f64 = 32e6;
 /// From this pressure on, bulk requests no longer take turns. On a saturated device, one request at
 /// a time is too slow even without idle time.
 const UNPACED_PRESSURE: f64 = 0.25;
@@ -49,8 +56,7 @@ impl RateMeter {
 /// The state of the pacing.
 #[derive(Default)]
 pub(crate) struct BulkPacing {
-    /// Without imports. Their rows are flushed with the slack of the rate, and not while their log
-    /// also loads the disk.
+    /// Without imports, whose rows should not be flushed faster while their log also loads the disk.
     inserts: Mutex<RateMeter>,
     log_writes: Mutex<RateMeter>,
     /// Cold scans waste this much of the disk until their runs are merged.
@@ -122,15 +128,18 @@ impl Database {
 
     /// Returns the bytes per second that keep flushes and merges on time.
     fn estimate_table_write_rate(&self, insert_rate: f64) -> f64 {
-        let factor = FLUSH_RATE_FACTOR + self.store.count_running_merges() as f64;
+        let factor = RATE_MARGIN_FACTOR * (1 + self.store.count_running_merges()) as f64;
         factor * insert_rate * self.store.estimate_flush_ratio()
+            + self.store.get_queued_staged_bytes() as f64 / IMPORT_FLUSH_SECONDS
             + self.store.get_unfinished_work_bytes() as f64 / UNFINISHED_WORK_SECONDS
     }
 
     /// Only a node whose syncs delay replies, and whose disk has room, writes a new segment twice.
     pub(crate) fn choose_spare_space(&self) -> SpareSpace {
-        let insert_rate = self.background.pacing.inserts.lock().bytes_per_second;
-        match self.is_sync_awaited() && insert_rate <= MAX_ZERO_FILLING_BYTES_PER_SECOND {
+        let pacing = &self.background.pacing;
+        let has_room = pacing.inserts.lock().bytes_per_second <= MAX_ZERO_FILLING_INSERT_RATE
+            && pacing.log_writes.lock().bytes_per_second <= MAX_ZERO_FILLING_LOG_RATE;
+        match self.is_sync_awaited() && has_room {
             true => SpareSpace::ZeroFilled,
             false => SpareSpace::Allocated,
         }

@@ -240,6 +240,11 @@ impl<S> Store<S> {
         queue.freed_inserted_bytes.load(Ordering::Relaxed) + sizes.sum::<u64>()
     }
 
+    /// Returns the memory of the memtables of stagings that wait for a flush.
+    pub fn get_queued_staged_bytes(&self) -> u64 {
+        self.flush_queue.get_queued_bytes().staged
+    }
+
     /// Returns the bytes that recent flushes have written for each of [`Self::get_inserted_bytes`].
     pub fn estimate_flush_ratio(&self) -> f64 {
         // The first flush can be that of a tiny table, so a typical checkpoint counts too.
