@@ -31,3 +31,44 @@ A group is a write of 48 KiB, a sync, a write of the witness and another sync. O
 
 That is how Linux throttles a process that dirties pages faster than they are written back, and the period matches its default expiry of dirty pages. The host cannot be inspected from the guest, so that name is still an inference.
 The behaviour is measured. It is also that of an SSD whose write cache is full, and of a cloud volume without burst credit: **a device that takes bursts far faster than it can sustain.**
+
+Wrong guess: that the slow state begins after a number of bytes. Across the six runs its starts lie on one grid of about 35 s, so it is a periodic pass, whose length follows the distinct bytes.
+
+## The nodes on another host
+
+The switches are in "Add switches for the rates of flushes, merges, imports and zero-filling". "Even" gives flushes 1.2 times their need and all merges together 0.5, and limits an import to 16 MB/s.
+One run each, of 75 to 100 s, with windows of 3.3 s. **None passed,** and every answer was right.
+
+| Commits/s | Variant | Steal time | Bytes per commit; MB/s | Passes with stalls; their length, s | Slowest commit, ms | p99 of quiet windows, ms |
+|--:|---|--:|---|---|--:|---|
+| 150,000 | Even, and nothing for merges | 0.6% | 2,444; 372 | 3 of 3; 23 | 3,170 | 9.7 to 13.5 |
+| 100,000 | Before | 8.5% | 2,666; 273 | 3 of 3; 10 to 13 | 712 | 16 to 25 |
+| 100,000 | Even | 2.6% | 2,594; 271 | 3 of 3; 13 | 374 | 6.8 to 11.2 |
+| 80,000 | Even | 2.1% | 2,734; 233 | 1 of 3; 10 | 327 | 5.6 to 10 |
+| 40,000 | Even | 0.1% | 4,436; 189 | 3 of 3; 3 to 10 | 254 | 4.1 to 6.4 |
+| 40,000 | Even, without zero-filling | 3.5% | 3,377; 151 | None | 46 | 7.8 to 14 |
+
+**Wrong guess:** that an even total below 390 MB/s would pass. This host does not limit the rate during a pass. It stops the device for 100 to 160 ms, several times, also at half of that rate.
+The steal time differs too much for these runs to show what the even rate gains in latency.
+
+The probe's worst stalls came while it overwrote recently written blocks, and zero-filling does the same. A write to a page that the host is writing back may have to wait for it.
+A log cannot avoid that altogether: its witness and its inode are overwritten for every group.
+
+## Decisions
+
+| Change | Gain by itself | Cost |
+|---|---|---|
+| Zero-filling ends at 16 MB/s of inserts in place of 32, and during a fast import | 1,060 of 4,436 bytes per commit at 40,000/s, and the last row above | On a journaling file system, a journal commit per sync from 25,000 commits/s on, until segments are recycled after at most 10 minutes |
+| Flushes get 1.25 times their need in place of 1.75, and each merge as much in place of 1 | By calculation, a node's bulk writes at 150,000/s peak at 60 MB/s in place of 77 while no merge runs | A checkpoint completes up to 1.5 s later at that rate |
+| An import's rows add the rate that flushes them in 20 s | Without it, the lower margin would end each import in a backlog that lifts the limit on all nodes at once | |
+
+| Not built | Would save | Why not |
+|---|---|---|
+| A limit of 16 MB/s on imports | About 2 ms of p99 during an import at 40,000/s | Imports take four times as long, also on disks that have room |
+| A ring of a few recycled segments on followers without a vote | 15% of the distinct bytes | Feed consumers and cascaded followers that move to such a node need its retained log, and it can become a voter |
+| Syncs in a small ring, and the retained log written in bulk | Only the padding | The retained log still takes new blocks |
+| 6 bits per character for values of a small alphabet | 175 bytes per commit in flushes, by count | The gain exists only because of how the default load generates its text. `--rows varied` gains nothing |
+| 4 bits per hexadecimal digit in keys | About 100 | Searches compare keys in place |
+
+The flushes of one node, by table, in bytes per commit: events 132, inventory 48, shipments 27, commit ids 27 and their index 5. Of those, 141 are values that no general codec shrinks by more than a quarter.
+Rows that are overwritten before their flush are already written only once.
