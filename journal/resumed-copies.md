@@ -13,6 +13,7 @@ The space check ignored the spool, so a disk that filled late threw the copy awa
 | **The name says it:** `NAME.CHECKSUM.partial` until a file is synced and verified | Chosen. A footer proves that a named file is the one that the manifest lists, and a partial one continues at its length |
 
 A power loss can leave holes in a partial file. Its verification then fails, and it is copied again without blaming the source.
+At first that counted as a failed copy, with a back-off that doubled up to 40 s. An attempt ends at its first damaged file, so after a few power losses `columns` seed 32500008001 was still copying two minutes later. Now the next attempt starts at once.
 A restore that had begun to replay verifies its kept files in full, because the store overwrites obsolete files in place.
 
 Seeds and restores share this code.

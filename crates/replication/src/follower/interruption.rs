@@ -6,6 +6,7 @@
 //! | damage in transit | counts it and reconnects, which requests the same bytes again |
 //! | a log that grows faster than a seed receives it | keeps the copied files, and backs off |
 //! | the offer of a seed, while an archive may have the missing log | reads that, and reconnects |
+//! | damage in a file that an earlier attempt has begun | reconnects, and copies that file again |
 //! | a diverged verdict | saves and removes its last frames, and reconnects |
 //! | a duplicate node id | takes a new one, and reconnects |
 //! | a foreign, forked or ahead verdict | halts, and keeps offering its position |
@@ -92,6 +93,10 @@ impl Follower {
                 close_reason = Some(reason);
                 self.retry_seed_later(now);
                 (message, Some(Unavailable::Corrupt))
+            }
+            Interruption::Seed(SeedFailure::DamagedPart(error)) => {
+                self.fail_seed();
+                (error.to_string(), None)
             }
             Interruption::Seed(SeedFailure::Local(error)) => {
                 let delay = match &self.seed {

@@ -60,7 +60,10 @@ impl SeedJob {
                     &checkpoint,
                     file_index,
                 ) {
-                    Err(error) if error.is_corruption() && !is_resumed => {
+                    Err(error) if error.is_corruption() && is_resumed => {
+                        Err(SeedFailure::DamagedPart(error))
+                    }
+                    Err(error) if error.is_corruption() => {
                         Err(SeedFailure::DamagedFile { name, error })
                     }
                     result => result.map_err(SeedFailure::Local),

@@ -42,6 +42,8 @@ pub(crate) enum SeedFailure {
     Local(StorageError),
     /// A file arrived intact and failed verification, so the upstream's copy is damaged.
     DamagedFile { name: String, error: StorageError },
+    /// A file of which an earlier attempt had written a part failed verification, and is removed.
+    DamagedPart(StorageError),
     /// The switch failed. Only a restart can finish it.
     Fatal(StorageError),
 }

@@ -243,10 +243,12 @@ fn damaged_part_of_a_resumed_file_is_copied_again_and_blames_no_upstream() {
 
     cluster.restart_node(follower, Some(disk));
 
-    cluster.wait_until(|cluster| {
+    let elapsed = cluster.wait_until(|cluster| {
         assert_ne!(cluster.get_status(follower).state, State::Halted);
         cluster.has_converged(follower)
     });
+    // A power loss can damage many files, so none of them may cost the back-off of a failed copy.
+    assert!(elapsed < Duration::from_secs(5), "{elapsed:?}");
 }
 
 #[test]
