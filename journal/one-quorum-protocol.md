@@ -76,6 +76,27 @@ The directed tests, ported by another engineer (a model), found about 20 defects
 - **The code did not shrink as planned.** The review estimated 4,100 lines deleted and 900 added. The election code, node state and node file lost 5,194 lines and gained 5,250. The rules above for k = 0 took most of the saving; named
   transitions, wait reasons, zones and `READ LATEST` took the rest. Giving up the old-disk guarantees for k = 0 with more than two nodes would remove `leader/followers.rs` and much of `support/`.
   A later search found no unused function and one repeated run of seven lines. The mark for lost frames looks redundant beside [the clock's gap](bug-lossy-repair-reuses-lsns.md#the-lsns-of-a-rollback), but it needs no clock, and its jump tells clients and backups of the loss.
+  [A third search](#why-the-crate-has-16700-lines) came to the same result.
 - Frames that a primary of 0.2.0 logged have no LSN range. If it was cut off with uncommitted frames before the upgrade, and is then forced without a majority, they can share LSNs with those of its lost successor.
   No node can detect that. In one history the successor has received and committed those frames, and in the other it has logged different ones at their LSNs. The survivor has the same disk in both, and gets the same `MINLSN`.
   To answer it is wrong in the second. To discard the frames loses acknowledged commits that a supporter holds in the first, and to keep them but answer `DIVERGED` makes each feed consumer undo them there. So they stay.
+
+## Why the crate has 16,700 lines
+
+The plan was about 11,700, from 15,667. Of today's lines, 13,000 are code, 1,900 comments, 1,300 blank and 500 unit tests.
+
+| Part | Lines | What deleting it would cost |
+|---|---|---|
+| Streaming, seeds, copies, handshakes and lag | 4,850 | Not failover. It grew, by resumable seeds, the archive, removal for space and `READ LATEST` |
+| Elections, the quorum and rejoining | 3,340 | The protocol itself |
+| The node's state and file, the supervisor and the waits | 2,800 | Private fields, named transitions and `wait_reason` made this 1,000 lines longer. 165 read released formats |
+| Automatic voters, zones, operator commands and moved addresses | 1,540 | An operator would name each voter and address |
+| Hand-over, slow disks and the watch for an exit | 750 | A failover would take a timeout, and a slow primary would stay |
+| Files that only k = 0 needs | 300 | Old disks of an asynchronous primary would lose shipped commits. Its branches in the other files are not counted |
+| Messages, connections, directories, status and options | 3,120 | |
+
+The files that the plan named are gone: the lease, the proof, the start-up check, both follower sets, the last answers, the lost members and the repaired end, 1,244 lines, and also the old quorum, voter and leader, 1,880.
+The plan assumed 900 new lines, because it gave up the protection of old disks with k = 0 beyond two nodes, and counted none of the features above. We kept that protection.
+
+Each remaining rule of the election has a counterexample in [the model](failover-model.md) or a directed test that fails without it, as far as a planted bug was tried. A search for repeated runs of six lines finds one signature and lists of fields.
+The fixes for the last sweep's five waits added about 30 lines, and found no mechanism to remove. The way to a smaller crate is a decision: to support k = 0 with at most two nodes.

@@ -138,6 +138,17 @@ Another found that no wait was asserted for an id that had ever been declared. N
 suspends the assertion. A refused one does not (`wait_is_asserted_after_a_refused_declaration`).
 Repetitions are limited to 10 per 100 seeds, and all forced promotions together to 5, or to 20 with rollbacks. The limits apply to the seeds of `tests/seeds.rs`.
 
+`indexes` and `columns` first applied them to 30 seeds, which allows one `NewFollower`. At the measured 1.3%, a change of the schedules fails that 6% of the time, and it did: the tests got 100 seeds.
+A reader (a model) called that weaker. We tried the 30 seeds again, and `indexes` had two such steps, each with its precondition. So the 100 stay, with lower limits. The table has the binomial probability that the test fails.
+
+| True rate of a step | At most 1 of 30 | At most 5 of 100 | At most 4 of 100 (now) |
+|---|---|---|---|
+| 1.3% | 6% | 0.2% | 1% |
+| 5%, the limit | 45% | 38% | 56% |
+| 10% | 82% | 94% | 98% |
+
+Likewise, at most 1 `RepeatedOverride` in 100 seeds replaces none in 30: at 3% they fail with 81% and 60%.
+
 The earlier protocol needed a history of the voters here, and an exemption for a change that may have settled. Both are gone with it.
 
 Four first guesses for the new protocol were wrong, and failed 13 of the first 3,200 seeds. None needed a change of the product.
@@ -235,12 +246,16 @@ in one build with a switch for each bug. The script requires no violation for a 
 | `count-restarted-voter` | `Durability` |
 | `ignore-earlier-voters`, `elect-without-followers` | `FollowerPrefix` |
 | `serve-unannounced-follower` | `FollowerPrefix` until the seeds shifted, as the loss needs a rare rollback. `NamedFollower` now checks the rule itself |
-| `elect-without-last-primary` | `Progress` |
+| `elect-without-last-primary` | `Progress`, until the seeds shifted: the loss needs an unshipped commit. `LastPrimaryVote` now checks the rule itself, and fails 2 of 100 `old-disks` seeds, and 4 of 30 with k = 0 |
+| `ship-early-without-quorum` | Nothing at first. `early_shipping.rs` compares each follower with the witness of its running primary, and fails 80 of 100 `transitions` seeds |
+| `read-before-replay` | `Freshness`, in 11 of 30 `transitions` seeds. The check used to assume that a read waits for the acknowledged LSN; it now calls the server's function |
+| `remove-asynchronous-database` | `Durability`, in 3 of 20 `small-disks` seeds. Any removal after a full disk used to be excused |
 | `confirm-without-quorum`, `answer-latest-from-earlier-round` | `Freshness` |
 | `commit-with-too-few-syncs` | `NoFalseError` |
 | `vote-for-shorter-log` | `NoFalseError` |
 | `reuse-lsn-after-election`, `force-promotion-without-jump` | Nothing at first. `UniqueLsn` now also covers uncommitted frames and the length of a jump |
-| `ignore-stored-primary-term` | Nothing: it loses only commits that no follower holds, and the seeds destroy no such disk |
+| `ignore-stored-primary-term`, `ignore-primary-term-during-rise`, `force-term-without-commits` | Nothing. They need a term that was won beside its clone's, or of which no follower has a frame, and the seeds allow no such loss. 200 random histories with `LastPrimaryVote` did not reach the first two either |
+| `skip-fixed-lsns-at-restart` | Nothing, for the same reason. The random histories used to excuse reused LSNs together with the unshipped commits of a rollback. They no longer do, and 1 of 100 with a sole voter finds this bug |
 
 With `vote-for-shorter-log`, `forced_promotion_of_a_lagging_follower_keeps_the_commits_of_its_supporter` fails by `ForcedLoss`. A commit of a frame of an earlier term is caught only by a unit test of the tracker, and so has no patch.
 
