@@ -118,7 +118,12 @@ impl Cluster {
             };
             waits.insert(kind, nodes.list_lost_ids(membership.list_voters()));
         }
-        let has_restarted = (nodes.0.iter()).all(|it| it.process_id != term_start.process_id);
+        // A winner may commit once others have stored its term, even if no log shows its epoch frame.
+        let stored_term = (nodes.0.iter().map(|it| it.primary_term)).fold(log.term, u64::max);
+        let has_restarted = match stored_term > log.term {
+            true => (nodes.0.iter()).all(|it| it.led_term < stored_term || !it.has_led),
+            false => (nodes.0.iter()).all(|it| it.process_id != term_start.process_id),
+        };
         let may_be_old = !has_primary && (has_restarted || membership.list_voters().count() == 1);
         if is_alone && (may_be_old || waits.contains_key(&WaitKind::Voters)) {
             // A follower stores the name of a new one, even if its log is behind.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use waybill_cluster_driver::Slowdown;
 use waybill_engine::NodeId;
 use waybill_replication::{AdminCommand, Role, WaitReason};
 
@@ -152,6 +153,36 @@ fn named_follower_is_declared_lost_with_a_voter_that_is_lost_while_k_rises() -> 
     cluster.check_liveness()?;
     let step_counts = [WaitKind::Voters, WaitKind::Followers].map(|it| count_steps(&cluster, it));
     assert_eq!(step_counts, [1, 1]);
+    Ok(())
+}
+
+#[test]
+fn follower_is_declared_lost_after_a_winner_has_lost_its_epoch_frame() -> Result {
+    let mut cluster = Cluster::new(create_settings(4));
+    cluster.run_for(Duration::from_secs(2))?;
+    cluster.request_promotion(SPARE);
+    let describe_member = |cluster: &Cluster, index: NodeIndex| {
+        assert!(cluster.world.get_time() < Duration::from_secs(60));
+        cluster.machines[index].describe_member().unwrap()
+    };
+    while describe_member(&cluster, SPARE).role != Role::Primary {
+        cluster.run_steps(1)?;
+    }
+    let winner = &mut cluster.machines[SPARE];
+    let disk = winner.disk.clone_disk();
+    winner.disk_slowdown = Slowdown {
+        latency: Duration::from_secs(60),
+        end_time: Duration::MAX,
+    };
+    let term = describe_member(&cluster, SPARE).term;
+    while describe_member(&cluster, PRIMARY).primary_term < term {
+        cluster.run_steps(1)?;
+    }
+    assert!(describe_member(&cluster, PRIMARY).log.unwrap().term < term);
+    cluster.replace_disk(SPARE, disk, "disks without an epoch frame")?;
+    destroy_disk(&mut cluster)?;
+    cluster.check_liveness()?;
+    assert_eq!(count_steps(&cluster, WaitKind::Followers), 1);
     Ok(())
 }
 
