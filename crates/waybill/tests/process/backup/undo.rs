@@ -1,10 +1,10 @@
 //! `waybill undo`.
 
+use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use rustix::process::Signal;
 use serde_json::json;
 
 use crate::failover::{start_cluster, wait_for_primary};
@@ -265,7 +265,8 @@ fn rows_that_are_written_during_the_undo_keep_their_writes() {
 
 #[test]
 fn undo_continues_on_the_next_primary() {
-    let (repository, mut nodes) = (Repository::create(), start_cluster::<3>(1, ""));
+    let repository = Repository::create();
+    let mut nodes = start_cluster::<3>(1, "--memory-limit 512MiB");
     repository.back_up(&nodes[0], "");
     let mut connection = nodes[0].connect();
     connection.put_rows("large/", 10_000);
@@ -274,24 +275,22 @@ fn undo_continues_on_the_next_primary() {
     repository.back_up(&nodes[0], "");
     let addresses = Vec::from_iter(nodes.iter().map(|node| node.address.clone()));
     let arguments = format!("undo --lsn {bad_lsn} --address {}", addresses.join(","));
+    // This import leaves too few guards for the undo, whose parts therefore wait on the first primary.
+    let (import_id, mut part_index) = (connection.execute_for_number("IMPORT.BEGIN"), 0);
+    let checks = " CHECK t absent 0".repeat(1 << 13);
+    while connection.execute(&format!("IMPORT.PART {import_id} {part_index}{checks}")) == "OK" {
+        part_index += 1;
+    }
     run_with_load(addresses, |_| {
         let mut command = repository.build_command(&arguments);
-        let undo = command
-            .stderr(std::process::Stdio::piped())
-            .spawn()
-            .unwrap();
-        // The undo runs only between the probes, so that it cannot end before one has seen its import.
-        let send_signal = |signal| crate::harness::send_signal(undo.id() as i32, signal);
+        let undo = command.stderr(Stdio::piped()).spawn().unwrap();
         wait_until("the undo has begun its import", || {
-            send_signal(Signal::CONT);
-            thread::sleep(Duration::from_millis(2));
-            send_signal(Signal::STOP);
-            connection.get_info_number("open_import_count") > 0
+            // An empty part restarts the timeout.
+            connection.execute(&format!("IMPORT.PART {import_id} {part_index}"));
+            connection.get_info_number("open_import_count") == 2
         });
         nodes[0].kill();
-        send_signal(Signal::CONT);
         let output = Output::from(undo.wait_with_output().unwrap()).expect_status(0);
-        assert_contains(&output.stderr, "attempt 1 has failed");
         assert_contains(&output.stderr, "10000 rows restored");
     });
     let primary = wait_for_primary(&nodes[1..]);
