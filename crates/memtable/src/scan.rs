@@ -100,6 +100,21 @@ impl<'a, 'k> Seek<'a, 'k> {
 }
 
 impl<'a> Scan<'a> {
+    /// Returns the next entry if `is_accepted` holds for it. Otherwise it stays the next one.
+    #[inline]
+    pub fn next_if(&mut self, is_accepted: impl FnOnce(&Entry<'a>) -> bool) -> Option<Entry<'a>> {
+        let entry = self.next()?;
+        if is_accepted(&entry) {
+            return Some(entry);
+        }
+        let (_, ranks) = self.path.last_mut().expect("the entry is in this leaf");
+        match self.reverse {
+            true => ranks.end += 1,
+            false => ranks.start -= 1,
+        }
+        None
+    }
+
     fn push_whole_node(&mut self, node: Node<'a>) {
         let view = node.load();
         let ranks = 0..view.get_length();

@@ -15,6 +15,9 @@ use crate::read::iterator_options::IteratorOptions;
 use crate::run::cursor::RunCursor;
 use crate::run::directory::TableFile;
 
+/// The caller of a count checks its limits between two skips.
+const MAX_MEMTABLE_SKIP_COUNT: usize = 64;
+
 #[derive(Clone, Copy)]
 pub(crate) struct IteratorEntry<'a> {
     pub key: &'a [u8],
@@ -142,20 +145,30 @@ impl<'a> LayerIterator<'a> {
         Ok(self.load_abbreviation())
     }
 
-    /// See [`Cursor::skip_rows`]. It stays within the range, and does not move in a memtable.
+    /// See [`Cursor::skip_rows`]. It stays within the range.
     pub fn skip_rows(
         &mut self,
         bound: Option<&[u8]>,
         min_version: u64,
         max_count: usize,
     ) -> Result<usize, ReadError> {
-        let LayerCursor::Run(cursor) = &mut self.cursor else {
-            return Ok(0);
-        };
         let bound = bound.into_iter().chain(self.options.range.upper).min();
-        let count = (cursor.get_file_cursor_mut()).map_or(Ok(0), |cursor| {
-            cursor.skip_rows(bound, min_version, max_count)
-        })?;
+        let count = match &mut self.cursor {
+            LayerCursor::Run(cursor) => (cursor.get_file_cursor_mut()).map_or(Ok(0), |cursor| {
+                cursor.skip_rows(bound, min_version, max_count)
+            })?,
+            LayerCursor::Memory(..) if self.options.reverse => 0,
+            LayerCursor::Memory(scan, current) => {
+                let is_row = |entry: &Entry<'_>| {
+                    matches!(entry.value, EntryValue::Put(_))
+                        && entry.version >= min_version
+                        && bound.is_none_or(|bound| entry.key < bound)
+                };
+                let rows = std::iter::from_fn(|| scan.next_if(is_row));
+                let rows = rows.take(max_count.min(MAX_MEMTABLE_SKIP_COUNT));
+                rows.map(|entry| *current = Some(entry)).count()
+            }
+        };
         self.load_abbreviation();
         Ok(count)
     }
