@@ -1,8 +1,16 @@
 //! Creates, drops and lists indexes.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use crate::{Backoff, Client, Command, Error, Lsn, Result, ServerError, Value};
+use tokio::time::Instant;
+
+use crate::{Client, Command, Error, Lsn, Result, ServerError, Value};
+
+/// The wait for a build exceeds it by at most this fraction, within the bounds below.
+const POLL_INTERVAL_DIVISOR: u32 = 32;
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Whether an index serves reads.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -91,7 +99,7 @@ impl Client {
         let lsn = self
             .execute_schema_command("INDEX.CREATE", &arguments)
             .await?;
-        let mut backoff = Backoff::new();
+        let start_time = Instant::now();
         let reason = loop {
             let mut indexes = self.list_indexes(Some(table)).await?.into_iter();
             match indexes
@@ -101,7 +109,10 @@ impl Client {
                 Some(IndexState::Ready) => return Ok(lsn),
                 Some(IndexState::Failed(reason)) => break format!("has failed: {reason}"),
                 None => break "was dropped during its build".into(),
-                Some(_) => tokio::time::sleep(backoff.next_delay()).await,
+                Some(_) => {
+                    let interval = start_time.elapsed() / POLL_INTERVAL_DIVISOR;
+                    tokio::time::sleep(interval.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
+                }
             }
         };
         let message = format!("ERR index {index} of table {table} {reason}");

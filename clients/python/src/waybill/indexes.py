@@ -10,7 +10,10 @@ from waybill.errors import ServerError
 from waybill.session import Session
 from waybill.table import Table
 
+MIN_POLL_INTERVAL_S = 0.002
 MAX_POLL_INTERVAL_S = 0.25
+POLL_INTERVAL_DIVISOR = 32
+"""The wait for a build exceeds it by at most this fraction, within the bounds above."""
 
 
 @dataclass(frozen=True)
@@ -50,7 +53,7 @@ def list_indexes(session: Session, table: Table[Any] | None) -> list[Index]:
 
 def wait_for_index(session: Session, table: Table[Any], name: str) -> None:
     """Returns once the index is ready. Raises `ServerError` if it fails or is dropped."""
-    interval = MAX_POLL_INTERVAL_S / 128
+    start_time = time.monotonic()
     while True:
         index = next((index for index in list_indexes(session, table) if index.name == name), None)
         if index is None or index.state == "failed":
@@ -58,5 +61,5 @@ def wait_for_index(session: Session, table: Table[Any], name: str) -> None:
             raise ServerError(f"ERR index {name} of table {table.name} {reason}")
         if index.state == "ready":
             return
-        time.sleep(interval)
-        interval = min(2 * interval, MAX_POLL_INTERVAL_S)
+        interval = (time.monotonic() - start_time) / POLL_INTERVAL_DIVISOR
+        time.sleep(min(max(interval, MIN_POLL_INTERVAL_S), MAX_POLL_INTERVAL_S))

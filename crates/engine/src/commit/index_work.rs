@@ -1,6 +1,7 @@
 //! The rows of one step of the build or the sweep of an index, on their way to the sequencer.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use waybill_protocol::Value;
 use waybill_protocol::limits::MAX_KEY_BYTES;
@@ -35,6 +36,8 @@ pub struct IndexWork {
     pub(super) start_key: Vec<u8>,
     /// The start of the next step, or `None` if this is the last.
     pub(crate) next_key: Option<Vec<u8>>,
+    /// The sequencer sets it if other frames were logged since the previous step.
+    pub(crate) has_met_commits: Arc<AtomicBool>,
     pub(super) index_id: TableId,
     pub(super) view_lsn: Lsn,
     /// Retains all writes after `view_lsn`.
@@ -51,6 +54,7 @@ impl IndexWork {
             task: IndexTask::Build,
             start_key: start_key.to_vec(),
             next_key: None,
+            has_met_commits: Arc::default(),
             index_id,
             view_lsn,
             _pin: pin,
@@ -75,7 +79,9 @@ impl IndexWork {
                 index.column_ids.contains(&id)
                     && (stale_entry_key.is_empty() || get_value_bytes(value) <= MAX_KEY_BYTES)
             };
-            for (id, value) in decode_row(row).filter(is_needed) {
+            let last_id = index.column_ids.iter().copied().fold(0, usize::max);
+            let columns = decode_row(row).take_while(|&(id, _)| id <= last_id);
+            for (id, value) in columns.filter(is_needed) {
                 append_column(&mut self.arena, id, value);
             }
             (version, Span::new(start, self.arena.len()))

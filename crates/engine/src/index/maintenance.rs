@@ -7,6 +7,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -26,6 +28,9 @@ const MAX_STEP_BATCH_COUNT: usize = 8;
 const MAX_PENDING_STEP_COUNT: usize = 8;
 /// The same for one build, which therefore slows down as the latency of commits rises.
 const MAX_PENDING_BUILD_STEP_COUNT: usize = 4;
+/// After this many steps without another commit among them, those of a build are larger by the factor.
+const MIN_LONE_STEP_COUNT: usize = 4 * MAX_PENDING_STEP_COUNT;
+const LONE_STEP_FACTOR: usize = 4;
 /// A sweep reads one in this many of the rows that are not in memory, until one shows a stale entry.
 const COLD_SAMPLE_INTERVAL: usize = 32;
 /// The stage pauses while the store has more than this pressure, so that it slows no commit.
@@ -55,6 +60,10 @@ pub(crate) struct IndexMaintenance {
     /// The indexes take turns.
     last_index_id: TableId,
     was_last_step_sweep: bool,
+    /// See [`IndexWork::has_met_commits`].
+    has_met_commits: Arc<AtomicBool>,
+    /// The steps since that was last set.
+    lone_step_count: usize,
     /// The LSN of the last commit, and when this stage first saw it.
     last_commit: (Lsn, Duration),
 }
@@ -148,8 +157,16 @@ impl Database {
             index,
             buffer: Vec::new(),
         };
-        let pacing = maintenance.pacings.entry(index.id).or_default();
         let is_sweep = index.status.state == IndexState::Ready;
+        step.work.has_met_commits = maintenance.has_met_commits.clone();
+        maintenance.lone_step_count = match maintenance.has_met_commits.swap(false, Relaxed) {
+            true => 0,
+            false => maintenance.lone_step_count + 1,
+        };
+        if !is_sweep && maintenance.lone_step_count >= MIN_LONE_STEP_COUNT {
+            step.row_count *= LONE_STEP_FACTOR;
+        }
+        let pacing = maintenance.pacings.entry(index.id).or_default();
         let result = match is_sweep {
             true => step.continue_sweep(&start_key),
             false => step.read_unbuilt_rows(&start_key),
@@ -168,6 +185,11 @@ impl Database {
         pacing.pending.push_back(outcomes);
         maintenance.was_last_step_sweep = is_sweep;
         Ok(true)
+    }
+
+    /// Lets the build of an index that was just created begin at once.
+    pub fn wake_index_maintenance(&self) {
+        self.signals.wake_stage(crate::Stage::MaintainIndexes);
     }
 
     pub(crate) fn was_last_index_step_sweep(&self) -> bool {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rangemap::RangeSet;
 use waybill_protocol::limits::MAX_INDEX_ENTRY_BYTES;
@@ -28,6 +29,8 @@ pub(super) struct IndexLog {
     may_have_waiting_index: bool,
     /// A sweep from an earlier view may be missing rows that a purge must not miss.
     purge_lsn: Lsn,
+    /// The end of the log after the last step of a build or a sweep.
+    step_end_lsn: Lsn,
     /// Reused for each commit.
     records: Vec<u8>,
     buffer: Vec<u8>,
@@ -39,6 +42,7 @@ impl IndexLog {
             blind_change_lsns: BTreeMap::new(),
             may_have_waiting_index: true,
             purge_lsn: 0,
+            step_end_lsn: 0,
             records: Vec::new(),
             buffer: Vec::new(),
         }
@@ -287,6 +291,9 @@ impl Sequencer {
         work: &IndexWork,
     ) -> Result<(), Error> {
         input.check_disk_space()?;
+        if self.builder.get_last().lsn != self.index_log.step_end_lsn {
+            work.has_met_commits.store(true, Relaxed);
+        }
         let reject = || Error::new(ErrorCode::TryAgain, "the index work is outdated");
         let (table, index) = (self.catalog.get_index(work.index_id))
             .filter(|_| self.recent_writes.can_reconcile(work.view_lsn))
@@ -387,6 +394,7 @@ impl Sequencer {
         unique_entries.encode_records(&mut records);
         let changes = Vec::from_iter((status != index.status).then_some((index.id, status)));
         self.log_index_changes(input, records, changes);
+        self.index_log.step_end_lsn = self.builder.get_last().lsn;
         unique_entries.record_entries(
             self.builder.get_last().lsn,
             &mut self.recent_writes,
