@@ -4,6 +4,8 @@
 usage: DISTURBANCE=NAME GENERATOR=benchmarks/disturb-ledger.py benchmarks/ledger-load.sh [OPTION...]
   large-commits  one commit of 30,000 INCRs on rows of 100 bytes every 0.3 s
   index-build    two indexes on the shipments from the start, and the build of a third after 3 s
+  history        beside a continuous backup: the undo of a DELETERANGE of 500,000 rows, a purge of
+                 the shipments, a Parquet export, a snapshot for the feed, and an expiry by a column
   reconnect      closes all other connections after 3 s, and reports when as many are in use
 """
 
@@ -12,6 +14,7 @@ import re
 import statistics
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from collections.abc import Callable
@@ -22,6 +25,7 @@ from node_counters import encode_command, open_connection
 DELAY_SECONDS = 3
 LARGE_COMMIT_ROW_COUNT = 30_000
 LARGE_COMMIT_INTERVAL_SECONDS = 0.3
+MANIFEST_ROW_COUNT = 500_000
 
 
 class Connection:
@@ -85,6 +89,54 @@ def build_index(connection: Connection, has_ended: threading.Event) -> str:
     return f"the third index is not built: {connection.run_command('INDEX.LIST')[-200:]}"
 
 
+def start_command(arguments: str) -> subprocess.Popen[bytes]:
+    """Runs a subcommand at a low priority and on any CPU, as if it had a machine of its own."""
+    launcher = ["nice", "-n", "19", "taskset", "-c", f"0-{(os.cpu_count() or 1) - 1}"]
+    command = [*launcher, os.environ["WAYBILL"], *arguments.split()]
+    return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
+
+
+def time_command(arguments: str, rows: bytes = b"") -> str:
+    start_time, process = time.monotonic(), start_command(f"{arguments} --log-level warn")
+    process.communicate(rows)
+    if process.returncode != 0:
+        raise RuntimeError(f"waybill {arguments} has exited with status {process.returncode}")
+    return f"{arguments.split()[0]} {time.monotonic() - start_time:.1f} s"
+
+
+def import_manifest(connection: Connection) -> None:
+    connection.run_command("TABLE.CREATE manifest day INT text TEXT")
+    rows = (f"M{key:07},{key % 10},{os.urandom(90).hex()}\n" for key in range(MANIFEST_ROW_COUNT))
+    time_command("import manifest -", "".join(["key,day,text\n", *rows]).encode())
+
+
+def use_history(connection: Connection, has_ended: threading.Event) -> str:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        options = f"--repository {directory}/backups --spool-dir {directory}"
+        reports = [time_command(f"backup {options}")]
+        lsn = connection.run_command("COMMIT - DELETERANGE manifest M N")
+        reports.append(time_command(f"backup {options}"))
+        backup = start_command(f"backup --continuous {options} --log-level warn")
+        try:
+            reports += [
+                time_command(f"undo {options} --lsn {lsn}"),
+                time_command("purge shipments"),
+                time_command(f"export manifest {directory}/manifest.parquet"),
+                time_command("tail --snapshot --once --table manifest"),
+            ]
+            start_time = time.monotonic()
+            reply = connection.run_command("TABLE.EXPIRE - manifest COLUMN day BEFORE 1")
+            if int(reply.split()[1]) != MANIFEST_ROW_COUNT // 10:
+                raise RuntimeError(
+                    f"the undo has not restored all rows: the expiry returned {reply}"
+                )
+            reports.append(f"expiry {time.monotonic() - start_time:.1f} s")
+        finally:
+            backup.terminate()
+            backup.wait()
+    return ", ".join(reports) + (", partly after the load" if has_ended.is_set() else "")
+
+
 def close_connections(connection: Connection, has_ended: threading.Event) -> str:
     def list_active_ids() -> set[str]:
         clients = connection.run_command("CLIENT LIST")
@@ -110,6 +162,7 @@ Disturbance = tuple[Callable[[Connection], None], Callable[[Connection, threadin
 DISTURBANCES: dict[str, Disturbance] = {
     "large-commits": (create_counters, send_large_commits),
     "index-build": (create_indexes, build_index),
+    "history": (import_manifest, use_history),
     "reconnect": (lambda _: None, close_connections),
 }
 
@@ -127,7 +180,11 @@ def main() -> int:
         if line.startswith("measuring"):
             thread.start()
     has_ended.set()
-    return generator.wait()
+    status = generator.wait()
+    # The cluster is removed once this process exits.
+    if thread.is_alive():
+        thread.join()
+    return status
 
 
 if __name__ == "__main__":

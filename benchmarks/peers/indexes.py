@@ -2,7 +2,9 @@
 """Compares Waybill with PostgreSQL on one ledger with the same four indexes, and prints CSV.
 
 Each system is one node that syncs every commit. It needs the Python packages `waybill` and
-`psycopg`, and `micromamba` to install PostgreSQL. Both must give the same answer to each question.
+`psycopg`, `redis-cli`, and `micromamba` to install PostgreSQL. Both must give the same answer to
+each question. One for rows is timed until its bytes are `received`, through each system's `cli`, as
+plain Python `values`, and as a dataclass for each row.
 """
 
 import argparse
@@ -27,6 +29,7 @@ from typing import Any
 
 import psycopg
 from clusters import PeerCluster, Settings, WaybillCluster
+from psycopg.rows import args_row
 
 from waybill import Client, Count, Find, Table, Transaction
 
@@ -202,6 +205,14 @@ class Waybill:
     def find_rows(self, index: str, values: list[str]) -> list[Any]:
         return self.client.find(Find(SHIPMENTS, index=index, equal=values))
 
+    def find_values(self, index: str, values: list[str]) -> object:
+        return self.client.find_columns(Find(SHIPMENTS, index=index, equal=values))
+
+    def run_client(self, index: str, values: list[str]) -> None:
+        find = Find(SHIPMENTS, index=index, equal=values).encode_selection()
+        command = ["redis-cli", "-p", str(self.options.port), "READ", *map(bytes.decode, find)]
+        subprocess.run([*command, "LIMIT", "100000"], check=True, stdout=subprocess.DEVNULL)
+
     def receive_rows(self, index: str, values: list[str]) -> None:
         """Receives the reply to the request of `find_rows`, up to that to a following `PING`."""
         arguments = Find(SHIPMENTS, index=index, equal=values).encode_arguments()
@@ -287,14 +298,27 @@ class Postgres:
         self.connection.execute("VACUUM ANALYZE shipments")
 
     def find_rows(self, index: str, values: list[str]) -> list[Any]:
-        return list(self.receive_rows(index, values).fetchall())
+        cursor = self.receive_rows(index, values)
+        cursor.row_factory = args_row(lambda key, *fields: (key, Shipment(*fields)))
+        return list(cursor.fetchall())
+
+    def find_values(self, index: str, values: list[str]) -> object:
+        return self.receive_rows(index, values).fetchall()
+
+    def run_client(self, index: str, values: list[str]) -> None:
+        pairs = zip(INDEXES[index], values, strict=True)
+        condition = " AND ".join(f"{column} = '{value}'" for column, value in pairs)
+        command = [self.binaries / "psql", self.url, "-XAtc"]
+        query = f"SELECT * FROM shipments WHERE {condition}"
+        subprocess.run([*command, query], check=True, stdout=subprocess.DEVNULL)
 
     def receive_rows(self, index: str, values: list[str]) -> Any:
         condition = " AND ".join(f"{column} = %s" for column in INDEXES[index])
         return self.connection.execute(f"SELECT * FROM shipments WHERE {condition}", values)
 
     def convert_row(self, row: Any) -> tuple[Any, ...]:
-        return tuple(v.astimezone(timezone.utc) if isinstance(v, datetime) else v for v in row)
+        values = (row[0], *astuple(row[1]))
+        return tuple(v.astimezone(timezone.utc) if isinstance(v, datetime) else v for v in values)
 
     def count_stuck(self) -> list[int]:
         query = "SELECT count(*) FROM shipments WHERE idle_since < %s"
@@ -336,6 +360,8 @@ def measure_questions(system: Waybill | Postgres) -> Iterator[tuple[str, float, 
     for name, arguments in ROW_QUESTIONS.items():
         row_count = len(system.find_rows(*arguments))
         yield f"{name}_received", measure_median_ms(system.receive_rows, *arguments), row_count, []
+        yield f"{name}_cli", measure_median_ms(system.run_client, *arguments), row_count, []
+        yield f"{name}_values", measure_median_ms(system.find_values, *arguments), row_count, []
         milliseconds = measure_median_ms(system.find_rows, *arguments)
         rows = sorted(map(system.convert_row, system.find_rows(*arguments)))
         yield name, milliseconds, row_count, [hashlib.sha256(repr(rows).encode()).digest()]
@@ -359,6 +385,8 @@ def measure_system(
         if answers.setdefault(name, answer) != answer:
             raise RuntimeError(f"the answers to {name} differ")
         yield f"{name}_ms", milliseconds, f"{row_count} rows"
+    if options.seconds == 0:
+        return
     yield "scans_per_s", system.run_scans(options.seconds), f"{options.connections} connections"
     yield "python_scans_per_s", measure_python_scans(system, 16), "16 threads"
     with ThreadPoolExecutor(1) as pool:
@@ -383,7 +411,7 @@ def main() -> None:
     parser.add_argument("--manifest-rows", type=int, default=1_080_000, help="default: 200 MB")
     parser.add_argument("--connections", type=int, default=300)
     parser.add_argument("--jobs", type=int, default=10, help="processes or threads that send scans")
-    parser.add_argument("--seconds", type=int, default=20)
+    parser.add_argument("--seconds", type=int, default=20, help="0 only asks the questions")
     parser.add_argument("--port", type=int, default=24300)
     options = parser.parse_args()
     options.directory.mkdir(parents=True, exist_ok=True)
