@@ -13,7 +13,7 @@ use waybill_protocol::{RequestParser, encode_request};
 use waybill_query::{Page, Plan, ReadSource, RowSink, WorkBudget};
 use waybill_store::{IoMode, ReadError};
 
-const PHRASES: &str = "INDEX plain,INDEX unique,INDEX plain EQ 1,EQ 2,PREFIX,FROM,BEFORE,WHERE n,WHERE s,COLUMNS,COLUMNS 1 s,TUPLES,REV,CURSOR,LIMIT,\
+const PHRASES: &str = "INDEX plain,INDEX unique,INDEX plain EQ 1,EQ 2,PREFIX,FROM,BEFORE,WHERE n,WHERE s,COLUMNS,COLUMNS 1 s,PACKED,REV,CURSOR,LIMIT,\
     COUNT,EQ,NE,LT,GE,n,s,a,b,a/,0,1,2,-1,-9223372036854775808,18446744073709551615";
 
 static VIEW: LazyLock<Arc<View>> = LazyLock::new(|| {

@@ -6,11 +6,13 @@ import pytest
 
 from waybill import (
     Client,
+    ColumnLists,
     ColumnTypeError,
     ConflictError,
     Count,
     Find,
     Index,
+    Scan,
     ServerError,
     Table,
     Transaction,
@@ -49,6 +51,8 @@ def test_find_and_count_follow_cursors_past_the_examined_row_limit(cluster):
         rows = client.find(Find(parcels, where=light, limit=5))
         assert [int(row.key) for row in rows] == [0, 1, 50_000, 50_001, 100_000]
         assert len(client.find(Find(parcels, where=light))) == 6
+        columns = client.find_columns(Find(parcels, where=light, limit=5))
+        assert columns.values["grams"] == [0, 1, 0, 1, 0]
 
         locations = Table(parcels.name, Location)
         bounds = {"prefix": "0", "start_at": "000001", "end_before": "050001"}
@@ -103,3 +107,44 @@ def test_index_is_created_used_listed_and_dropped(cluster):
         assert failed.state == "failed"
         client.drop_index(parcels, "by_grams")
         assert client.list_indexes(parcels) == [ready]
+
+
+@dataclass
+class Label:
+    text: str | None
+    data: bytes | None = None
+
+
+@pytest.mark.parametrize(
+    ("key", "label"),
+    [
+        (b"plain", Label("", b"")),
+        (b"null", Label(None, "\N{EURO SIGN}".encode())),
+        (b"escapes", Label("\x01", b"\x01\x02\x00\x01\x03")),
+        (b"\x00", Label(None)),
+        (b"\xff", Label("\N{EURO SIGN}", b"\xfe")),
+    ],
+)
+def test_found_rows_and_columns_have_any_bytes(cluster, key, label):
+    labels = Table(f"labels_{key.hex()}", Label)
+    expected = dict(
+        sorted({key: label, **{b"k%d" % n: Label("x" * 4000) for n in range(20)}}.items())
+    )
+    with Client(cluster.addresses) as client:
+        client.create_table(labels)
+        assert client.find(Find(labels)) == client.find_columns(Find(labels)).keys == []
+        transaction = Transaction()
+        for row in expected.items():
+            transaction.put(labels, *row)
+        lsn = client.commit(transaction)
+
+        rows = client.scan(Scan(labels, limit=100))
+        assert {row.key: row.value for row in rows} == expected
+        assert client.find(Find(labels)) == rows
+        values = {
+            "text": [value.text for value in expected.values()],
+            "data": [value.data for value in expected.values()],
+        }
+        versions = [row.version for row in rows]
+        assert client.find_columns(Find(labels)) == ColumnLists(list(expected), versions, values)
+        assert client.purge_table(labels, key) > lsn

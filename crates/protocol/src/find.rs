@@ -22,8 +22,8 @@ pub struct Find<'a> {
     pub conditions: Vec<Condition<'a>>,
     /// The names of the columns to return, or `None` for all.
     pub columns: Option<Vec<&'a [u8]>>,
-    /// Whether a row is the list of the values of `columns`, without their names.
-    pub returns_tuples: bool,
+    /// Whether the rows are one string with the values of `columns`.
+    pub is_packed: bool,
     /// Whether the order is descending.
     pub is_reverse: bool,
     /// The cursor of the previous page.
@@ -55,7 +55,7 @@ impl<'a> Arguments<'a> {
                 b"BEFORE" => find.before.replace(self.take_key("BEFORE")?).is_some(),
                 b"CURSOR" => find.cursor.replace(self.take_bytes("CURSOR")?).is_some(),
                 b"REV" => std::mem::replace(&mut find.is_reverse, true),
-                b"TUPLES" => std::mem::replace(&mut find.returns_tuples, true),
+                b"PACKED" => std::mem::replace(&mut find.is_packed, true),
                 b"COLUMNS" => {
                     let names = self.take_list("the count of COLUMNS", MAX_COLUMN_COUNT)?;
                     find.columns.replace(names).is_some()
@@ -79,7 +79,7 @@ impl<'a> Arguments<'a> {
                 b"COUNT" => return Ok(find),
                 _ => {
                     return Err(keyword.reject(
-                        "INDEX, PREFIX, FROM, BEFORE, WHERE, COLUMNS, TUPLES, REV, CURSOR, LIMIT or COUNT",
+                        "INDEX, PREFIX, FROM, BEFORE, WHERE, COLUMNS, PACKED, REV, CURSOR, LIMIT or COUNT",
                     ));
                 }
             };

@@ -164,6 +164,31 @@ impl<'a> ReplyWriter<'a> {
         }
     }
 
+    /// Appends a value or null to the string that [`Self::end_packed_values`] ends. A byte 0 follows each.
+    /// Null is a byte 1, and the bytes 0 and 1 of a value are 1 2 and 1 3.
+    #[inline]
+    pub fn write_packed_value(&mut self, value: Option<&[u8]>) {
+        match value {
+            None => self.output.push(1),
+            // Without an early exit, the compiler vectorizes the search.
+            Some(bytes) if bytes.iter().fold(u8::MAX, |min, &byte| min.min(byte)) > 1 => {
+                self.output.extend_from_slice(bytes);
+            }
+            Some(bytes) => bytes.iter().for_each(|&byte| match byte {
+                0 | 1 => self.output.extend([1, byte + 2]),
+                _ => self.output.push(byte),
+            }),
+        }
+        self.output.push(0);
+    }
+
+    /// Makes one bulk string of the packed values from `offset` on.
+    pub fn end_packed_values(&mut self, offset: usize) {
+        let length = self.output.len() - offset;
+        self.insert_elements(offset, |writer| writer.write_header(b'$', length as u64));
+        self.output.extend_from_slice(b"\r\n");
+    }
+
     /// Starts a map; the caller writes `pair_count` keys and values alternately.
     #[inline]
     pub fn begin_map(&mut self, pair_count: usize) {

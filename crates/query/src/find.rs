@@ -30,7 +30,7 @@ pub struct FindPlan<'a> {
     row_keys: Option<KeyRange<'a>>,
     order: KeyOrder,
     selection: Selection<'a>,
-    returns_tuples: bool,
+    is_packed: bool,
     /// The maximum row count, or `None` if the rows are only counted.
     pub limit: Option<usize>,
 }
@@ -70,7 +70,7 @@ impl<'a> FindPlan<'a> {
             row_keys,
             order,
             selection,
-            returns_tuples: find.returns_tuples,
+            is_packed: find.is_packed,
             limit: find.limit.map(|limit| limit as usize),
         })
     }
@@ -79,9 +79,9 @@ impl<'a> FindPlan<'a> {
         self.table
     }
 
-    /// Returns the columns of each tuple by ascending id, or `None` if the rows name their columns.
-    pub fn get_tuple_columns(&self) -> Option<&[SelectedColumn]> {
-        self.returns_tuples.then_some(&self.selection.columns)
+    /// Returns the columns of packed rows by ascending id, or `None` if the rows name their columns.
+    pub fn get_packed_columns(&self) -> Option<&[SelectedColumn]> {
+        self.is_packed.then_some(&self.selection.columns)
     }
 
     /// Passes the rows of one page to `sink`, unless they are only counted.

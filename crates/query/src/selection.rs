@@ -61,9 +61,9 @@ impl<'a> Selection<'a> {
             let name = Quoted(name.expect("the position is that of a name"));
             return Err(Error::invalid(format_args!("column {name} is given twice")));
         }
-        if find.returns_tuples && find.columns.is_none() {
+        if find.is_packed && find.columns.is_none() {
             return Err(Error::invalid(
-                "TUPLES needs COLUMNS, which orders the values",
+                "PACKED needs COLUMNS, which orders the values",
             ));
         }
         Ok(Self {

@@ -30,7 +30,7 @@ from waybill.feed import (
     PutIfAbsent,
     RenameColumn,
 )
-from waybill.find import Count, CountPage, Find, Page
+from waybill.find import ColumnLists, Count, CountPage, Find, Page
 from waybill.imports import Import
 from waybill.indexes import Index
 from waybill.query import Get, Query, ReadReply, Scan
@@ -44,6 +44,7 @@ __all__ = [
     "Change",
     "ChangeFeed",
     "Client",
+    "ColumnLists",
     "ColumnTypeError",
     "CommitResult",
     "Comparison",

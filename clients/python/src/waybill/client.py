@@ -11,7 +11,7 @@ from typing import Any, Literal
 from waybill.commits import Committer, ReturningLsn, check_commit_ids, create_unsent_error
 from waybill.errors import ConnectError, OutcomeUnknownError, PipelineError, WaybillError
 from waybill.feed import ChangeFeed, Selection
-from waybill.find import Count, Find, iter_pages
+from waybill.find import ColumnLists, Count, Find, FindColumns, iter_pages
 from waybill.imports import Import
 from waybill.indexes import Index, list_indexes, wait_for_index
 from waybill.monitor import Monitor, Options
@@ -205,6 +205,14 @@ class Client:
                 return row_count
             options = [b"CURSOR", cursor]
 
+    def purge_table(self, table: Table[Any], prefix: Key = b"") -> int:
+        """Makes every node remove the deleted values of the keys with `prefix` from its files.
+
+        It does not wait for them: `PURGE.STATUS` shows when a node has passed the returned LSN.
+        """
+        command = [b"TABLE.PURGE", table.encoded_name, b"PREFIX", encode_key(prefix)]
+        return self._session.observe_lsn(self._session.execute_on_primary(command))
+
     def create_user(self, user: str) -> str:
         """Creates a user without grants, and returns its secret, which is its password."""
         return request_secret(self._session, user, None)
@@ -340,14 +348,28 @@ class Client:
 
         That takes one request, or a snapshot if one request may not examine enough rows.
         """
-        return [row for page in self._read_all_pages(find) for row in page.rows]
+        first_page, *pages = self._read_all_pages(find)
+        rows: list[Row[T]] = first_page.rows
+        for page in pages:
+            rows += page.rows
+        return rows
+
+    def find_columns(self, find: Find[Any]) -> ColumnLists:
+        """As `find`, with a list for each field. Without an object per row, it is much faster."""
+        (columns, _), *pages = self._read_all_pages(FindColumns(find))
+        for page_columns, _ in pages:
+            for column, values in zip(columns, page_columns, strict=True):
+                column += values
+        keys, versions, *fields = columns
+        names = map(bytes.decode, find.table.list_encoded_columns())
+        return ColumnLists(keys, versions, dict(zip(names, fields, strict=True)))
 
     def count(self, find: Find[Any]) -> int:
         """Returns the number of rows that `find` selects, in one state. It reads as `find` does."""
         return sum(page.count for page in self._read_all_pages(Count(find)))
 
     def _read_all_pages(self, query: Any) -> list[Any]:
-        """Returns the pages of `query`, which is a `Find` or a `Count`."""
+        """Returns the pages of `query`, which is a `Find`, a `FindColumns` or a `Count`."""
         reply = self.read(query)
         page = reply[query]
         if (remainder := query.continue_after(page)) is None:

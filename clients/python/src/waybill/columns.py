@@ -1,6 +1,7 @@
 """The types of columns, and the conversions between their values and the text of the protocol."""
 
 import operator
+import sys
 import types
 import typing
 from collections.abc import Callable
@@ -85,6 +86,21 @@ _COLUMN_TYPES: dict[type, tuple[bytes, Callable[[Any], bytes], Callable[[bytes],
 }
 
 
+_TEXT_PARSERS: dict[type, Callable[[str], Value] | None] = {
+    int: int,
+    str: None,
+    bytes: str.encode,
+    bool: lambda text: _decode_bool(text.encode()),
+    datetime: (
+        datetime.fromisoformat
+        if sys.version_info >= (3, 11)
+        else lambda text: _decode_timestamp(text.encode())
+    ),
+    Decimal: lambda text: _decode_decimal(text.encode()),
+}
+"""As the decoders above, for text that is already a `str`. `None` keeps it."""
+
+
 def encode_operand(value: Value) -> bytes:
     """Encodes a value by its own type, for a column that the server checks it against."""
     for value_type in type(value).__mro__:
@@ -119,6 +135,7 @@ class Column:
         self.encoded_name = name.encode()
         self.is_optional = types.NoneType in members
         self.keyword, self.encode, self.decode = _COLUMN_TYPES[value_types[0]]
+        self.parse = _TEXT_PARSERS[value_types[0]]
         if scales and value_types[0] is Decimal:
             self.keyword += b"(%b)" % encode_integer(scales[-1].digit_count)
 

@@ -79,19 +79,52 @@ class Find(Query[Page[T]]):
     def encode_arguments(self) -> list[bytes]:
         names = self.table.list_encoded_columns()
         limit = encode_integer(_MAX_LIMIT if self.limit is None else self.limit)
-        columns = [b"COLUMNS", b"%d" % len(names), *names, b"TUPLES"]
+        columns = [b"COLUMNS", b"%d" % len(names), *names, b"PACKED"]
         return [*self.encode_selection(), *columns, b"LIMIT", limit]
 
     def decode_result(self, reply: Any) -> Page[T]:
-        cursor, rows = reply
-        return Page(self.table.decode_tuples(rows), cursor and cursor.decode())
+        cursor, packed = reply
+        return Page(self.table.decode_packed_rows(packed), cursor and cursor.decode())
 
     def continue_after(self, page: Page[T]) -> Find[T] | None:
         """Returns the query for the rows that `page` lacks, or `None` if it is complete."""
-        if page.cursor is None or len(page.rows) == self.limit:
+        return self.skip_rows(len(page.rows), page.cursor)
+
+    def skip_rows(self, row_count: int, cursor: str | None) -> Find[T] | None:
+        """As `continue_after`, for a page with `row_count` rows and `cursor`."""
+        if cursor is None or row_count == self.limit:
             return None
-        limit = None if self.limit is None else self.limit - len(page.rows)
-        return replace(self, cursor=page.cursor, limit=limit)
+        limit = None if self.limit is None else self.limit - row_count
+        return replace(self, cursor=cursor, limit=limit)
+
+
+@dataclass(frozen=True)
+class ColumnLists:
+    """Rows as parallel lists."""
+
+    keys: list[bytes]
+    versions: list[int]
+    values: dict[str, list[Any]]
+    """By the name of the field."""
+
+
+class FindColumns(Query[tuple[list[list[Any]], str | None]]):
+    """As `find`. A page is a result of `Table.decode_packed_columns`, and the cursor."""
+
+    def __init__(self, find: Find[Any]) -> None:
+        self.table = find.table
+        self.find = find
+
+    def encode_arguments(self) -> list[bytes]:
+        return self.find.encode_arguments()
+
+    def decode_result(self, reply: Any) -> tuple[list[list[Any]], str | None]:
+        cursor, packed = reply
+        return self.table.decode_packed_columns(packed), cursor and cursor.decode()
+
+    def continue_after(self, page: tuple[list[list[Any]], str | None]) -> FindColumns | None:
+        remainder = self.find.skip_rows(len(page[0][0]), page[1])
+        return None if remainder is None else FindColumns(remainder)
 
 
 class Count(Query[CountPage]):

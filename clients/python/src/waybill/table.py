@@ -3,19 +3,22 @@
 import dataclasses
 import inspect
 import typing
-from collections.abc import Callable, Iterable, Mapping
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from itertools import repeat
 from typing import Any, Generic, TypeVar
 
 from waybill.columns import Column, Value, encode_bytes, encode_integer
 from waybill.errors import ColumnTypeError
+from waybill.packed import iter_packed_batches, split_packed_rows
 
 T = TypeVar("T")
 
 Key = str | bytes
 """A key or a commit id. Text is encoded as UTF-8."""
 
-_DECODED_BATCH_LENGTH = 256
+_MIN_BULK_ROW_COUNT = 16
 
 
 def encode_key(key: Key) -> bytes:
@@ -157,34 +160,40 @@ class Table(Generic[T]):
         return Row(key, version, self._create_value(*values))
 
     def list_encoded_columns(self) -> list[bytes]:
-        """Returns the names of the fields, in the order that `decode_tuples` expects."""
+        """Returns the names of the fields, in the order of the packed values."""
         return [name for name, _, _ in self._decoders]
 
-    def decode_tuples(self, tuples: list[Any]) -> list[Row[T]]:
-        """Converts rows that are a key, a version and one value for each field."""
+    def decode_packed_columns(self, packed: bytes) -> list[list[Any]]:
+        """Returns the keys, the versions and the values of each field."""
+        columns: list[list[Any]] = [[] for _ in range(len(self._columns) + 2)]
+        for batch in self._iter_packed_batches(packed):
+            deque(map(list.extend, columns, batch), maxlen=0)
+        return columns
+
+    def decode_packed_rows(self, packed: bytes) -> list[Row[T]]:
         rows: list[Row[T]] = []
-        # Most loops over a column run in C. A batch stays in the CPU cache.
-        for start in range(0, len(tuples), _DECODED_BATCH_LENGTH):
-            batch = tuples[start : start + _DECODED_BATCH_LENGTH]
-            keys, versions, *columns = zip(*batch, strict=True)
-            try:
-                fields = [
-                    [None if text is None else decode(text) for text in texts]
-                    if is_optional
-                    else list(map(decode, texts))
-                    for (_, decode, is_optional), texts in zip(self._decoders, columns, strict=True)
-                ]
-            except (AttributeError, TypeError, ValueError):
-                # This raises the error that names the row and the column.
-                for key, version, *texts in batch:
-                    stored = dict(zip(self.list_encoded_columns(), texts, strict=True))
-                    self.decode_row((key, version, stored))
-                raise
-            if fields:
-                rows += map(Row, keys, versions, map(self._create_value, *fields))
-            else:
-                rows += map(Row, keys, versions, (self._create_value() for _ in batch))
+        create = self._create_value
+        for keys, versions, *fields in self._iter_packed_batches(packed):
+            values = map(create, *fields) if fields else (create() for _ in keys)
+            if len(keys) < _MIN_BULK_ROW_COUNT:
+                rows += map(Row, keys, versions, values)
+                continue
+            # The constructor of a frozen dataclass takes twice as long as setting its slots.
+            batch: list[Any] = list(map(object.__new__, repeat(Row, len(keys))))
+            for name, items in ("key", keys), ("version", versions), ("value", values):
+                deque(map(vars(Row)[name].__set__, batch, items), maxlen=0)
+            rows += batch
         return rows
+
+    def _iter_packed_batches(self, packed: bytes) -> Iterator[list[list[Any]]]:
+        try:
+            yield from iter_packed_batches(packed, list(self._columns.values()))
+        except ValueError:
+            # This raises the error that names the row and the column.
+            names = self.list_encoded_columns()
+            for key, version, *texts in zip(*split_packed_rows(packed, len(names)), strict=True):
+                self.decode_row((key, version, dict(zip(names, texts, strict=True))))
+            raise
 
     def decode_columns(self, columns: Mapping[bytes, bytes | None]) -> dict[str, Value | None]:
         """Converts those of `columns` that are fields. `None` is null."""

@@ -165,7 +165,7 @@ fn errors_name_their_cause() {
         ("t COLUMNS 4 n LIMIT 1", "is 4, but only 3 arguments follow"),
         ("t FROM a FROM b COUNT", "at most once, got \"FROM\""),
         ("t COLUMNS 3 s n s LIMIT 1", "column \"s\" is given twice"),
-        ("t TUPLES LIMIT 1", "TUPLES needs COLUMNS"),
+        ("t PACKED LIMIT 1", "PACKED needs COLUMNS"),
         ("t LIMIT 0", "must be at least 1"),
         ("t REV", "missing argument: LIMIT or COUNT"),
         ("t CURSOR 0 COUNT", "CURSOR \"0\" was not returned"),

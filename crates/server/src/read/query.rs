@@ -9,7 +9,7 @@ use waybill_query::{FindPlan, Plan, ReadSource, RowSink, ScanPlan, SelectedColum
 use waybill_store::{CachedRows, IoMode, Row, run_alone};
 
 use super::Interruption;
-use super::rows::{write_row, write_tuple};
+use super::rows::{write_packed_row, write_row};
 use super::schema::write_schema;
 
 /// The lookup of a short scan encodes its rows into a buffer. A longer scan writes straight into the
@@ -86,7 +86,7 @@ pub async fn look_up_query<'a>(
 /// Writes the result of one query.
 pub struct ReplySink<'a, 'w, F> {
     table: &'a Table,
-    tuple_columns: Option<&'a [SelectedColumn]>,
+    packed_columns: Option<&'a [SelectedColumn]>,
     source: ReadSource<'a>,
     writer: &'a mut ReplyWriter<'w>,
     guard: &'a mut ReadGuard<F>,
@@ -106,8 +106,8 @@ impl<'a, 'w, F: FnMut(usize) -> Result<(), Interruption>> ReplySink<'a, 'w, F> {
     ) -> Self {
         Self {
             table: plan.get_table(),
-            tuple_columns: match plan {
-                Plan::Find(find) => find.get_tuple_columns(),
+            packed_columns: match plan {
+                Plan::Find(find) => find.get_packed_columns(),
                 _ => None,
             },
             source,
@@ -170,10 +170,15 @@ impl<'a, 'w, F: FnMut(usize) -> Result<(), Interruption>> ReplySink<'a, 'w, F> {
     fn write_page(&mut self, find: &FindPlan<'_>) -> Result<(), Interruption> {
         self.writer.begin_array(2);
         let cursor_offset = self.writer.get_offset();
-        let rows = (find.limit).map(|limit| self.writer.begin_unsized_array(limit));
+        let is_packed = self.packed_columns.is_some();
+        let rows =
+            (find.limit.filter(|_| !is_packed)).map(|limit| self.writer.begin_unsized_array(limit));
         let page = find.read_page(self.source, WorkBudget::default(), self)?;
         match rows {
             Some(rows) => self.writer.end_unsized_array(rows, page.row_count),
+            None if is_packed && find.limit.is_some() => {
+                self.writer.end_packed_values(cursor_offset)
+            }
             None => self.writer.write_integer(page.row_count as u64),
         }
         self.writer
@@ -198,9 +203,9 @@ impl<F: FnMut(usize) -> Result<(), Interruption>> RowSink for ReplySink<'_, '_, 
             offset = length.saturating_add(self.start_offset);
         }
         (self.guard.check_length)(offset.saturating_add(row.len()))?;
-        match self.tuple_columns {
+        match self.packed_columns {
             None => write_row(self.writer, self.table, key, version, row),
-            Some(columns) => write_tuple(self.writer, columns, key, version, row),
+            Some(columns) => write_packed_row(self.writer, columns, key, version, row),
         }
         self.row_count += 1;
         Ok(self.writer.get_offset() - row_offset)

@@ -1,7 +1,7 @@
 //! Encodes stored rows for a reply.
 
 use smallvec::SmallVec;
-use waybill_engine::{Table, decode_row};
+use waybill_engine::{Table, Value, decode_row};
 use waybill_protocol::ReplyWriter;
 use waybill_query::SelectedColumn;
 
@@ -32,7 +32,7 @@ pub fn write_columns(writer: &mut ReplyWriter<'_>, table: &Table, row: &[u8]) {
 }
 
 /// Writes the key, the version, and the value or null of each of `columns`, which ascend by id.
-pub fn write_tuple(
+pub fn write_packed_row(
     writer: &mut ReplyWriter<'_>,
     columns: &[SelectedColumn],
     key: &[u8],
@@ -47,13 +47,15 @@ pub fn write_tuple(
         }
     }
     writer.reserve_long_reply(row.len());
-    writer.begin_array(2 + columns.len());
-    writer.write_bytes(key);
-    writer.write_integer(version);
+    writer.write_packed_value(Some(key));
+    writer.write_packed_value(Some(itoa::Buffer::new().format(version).as_bytes()));
     for value in values {
         match value {
-            Some((column_type, value)) => writer.write_value(column_type, value),
-            None => writer.write_null(),
+            Some((_, Value::Bytes(bytes))) => writer.write_packed_value(Some(bytes)),
+            Some((column_type, Value::Integer(integer))) => {
+                writer.write_packed_value(Some(&column_type.format_integer(integer)));
+            }
+            None => writer.write_packed_value(None),
         }
     }
 }

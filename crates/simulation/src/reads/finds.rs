@@ -240,7 +240,7 @@ impl TableReader<'_> {
                 conditions: conditions.collect(),
                 columns: (selection.omits_data)
                     .then(|| kept_columns.clone().map(String::as_bytes).collect()),
-                returns_tuples: false,
+                is_packed: false,
                 is_reverse: selection.is_reverse,
                 cursor: cursor.as_deref().map(str::as_bytes),
                 limit: selection.limit,

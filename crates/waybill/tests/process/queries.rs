@@ -24,8 +24,8 @@ fn find_replies_with_a_cursor_and_rows_or_a_count_also_in_a_snapshot() {
         format!("[{lsn} [[null [[b {lsn} [s y]]]] null [null 3]]]")
     );
     assert_eq!(
-        read("FIND u FROM b COLUMNS 2 s n TUPLES LIMIT 9"),
-        format!("[{lsn} [[null [[b {lsn} y 10] [c {lsn} null null]]]]]")
+        read("FIND u FROM b COLUMNS 2 s n PACKED LIMIT 9"),
+        format!("[{lsn} [[null b\0{lsn}\0y\x0010\0c\0{lsn}\0\x01\0\x01\0]]]")
     );
     let page = read("FIND u REV LIMIT 1");
     let cursor = page.split(['[', ' ']).nth(4).unwrap();
