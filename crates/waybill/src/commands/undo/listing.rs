@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
+use futures_util::TryStreamExt;
 use waybill_client::Client;
 
 use super::plan::{Plan, Reason, Verdict};
@@ -14,8 +15,9 @@ pub async fn print_rows(
     is_listed: impl Fn(Verdict) -> bool + Copy,
 ) -> Result<()> {
     for (name, table) in &plan.tables {
-        for keys in table.list_batches(is_listed) {
-            let old_rows = table.read_rows(&plan.old_state.client, &keys).await?;
+        let read_old = async |keys: &[&[u8]]| table.read_rows(&plan.old_state.client, keys).await;
+        let mut batches = table.read_batches(is_listed, &read_old);
+        while let Some((keys, old_rows)) = batches.try_next().await? {
             let (rows, definition) = match table.is_dropped {
                 true => (vec![None; keys.len()], table.definition.clone()),
                 false => (

@@ -4,11 +4,14 @@ use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 
 use anyhow::Result;
+use futures_util::{Stream, StreamExt, stream};
 use waybill_client::{Client, ColumnValue, Lsn, Query, Row, TableDefinition};
 
 use crate::archived_state::ArchivedState;
 
 pub const BATCH_ROW_COUNT: usize = 1000;
+/// The nodes read the next batches while one is processed.
+const MAX_PENDING_BATCH_COUNT: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Verdict {
@@ -85,8 +88,19 @@ impl TablePlan {
         values.collect()
     }
 
-    /// Returns the keys of the rows whose verdict is selected, in batches.
-    pub fn list_batches(&self, is_selected: impl Fn(Verdict) -> bool) -> Vec<Vec<&[u8]>> {
+    /// Returns batches of the keys whose verdict is selected, each with the result of `read` for it.
+    pub fn read_batches<'a, T>(
+        &'a self,
+        is_selected: impl Fn(Verdict) -> bool,
+        read: &'a impl AsyncFn(&[&[u8]]) -> Result<T>,
+    ) -> impl Stream<Item = Result<(Vec<&'a [u8]>, T)>> + Unpin {
+        let read_batch =
+            move |keys: Vec<&'a [u8]>| async move { read(&keys).await.map(|it| (keys, it)) };
+        let batches = stream::iter(self.list_batches(is_selected));
+        Box::pin(batches.map(read_batch).buffered(MAX_PENDING_BATCH_COUNT))
+    }
+
+    fn list_batches(&self, is_selected: impl Fn(Verdict) -> bool) -> Vec<Vec<&[u8]>> {
         let rows = self.rows.iter().filter(|(_, row)| is_selected(row.verdict));
         let keys = Vec::from_iter(rows.map(|(key, _)| &**key));
         keys.chunks(BATCH_ROW_COUNT).map(Vec::from).collect()

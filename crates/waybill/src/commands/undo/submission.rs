@@ -1,6 +1,7 @@
 //! Writes the old rows, as one import whose parts guard each of them.
 
 use anyhow::Result;
+use futures_util::TryStreamExt;
 use waybill_client::{Client, ExpectedVersion, Import, Lsn, Transaction};
 
 use super::later_changes::LaterChanges;
@@ -53,8 +54,10 @@ async fn stage_rows(
     let mut operations = Transaction::new();
     for (name, table) in &mut plan.tables {
         table.withdrawn_keys.clear();
-        for keys in table.list_batches(|verdict| matches!(verdict, Verdict::Revert { .. })) {
-            let old_rows = table.read_rows(&plan.old_state.client, &keys).await?;
+        let (table, old_client) = (&*table, &plan.old_state.client);
+        let read_old = async |keys: &[&[u8]]| table.read_rows(old_client, keys).await;
+        let mut batches = table.read_batches(|it| matches!(it, Verdict::Revert { .. }), &read_old);
+        while let Some((keys, old_rows)) = batches.try_next().await? {
             for (key, old_row) in keys.into_iter().zip(old_rows) {
                 let verdict = table.rows[key].verdict;
                 let expected = match verdict {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use anyhow::Result;
+use futures_util::TryStreamExt;
 use futures_util::future::try_join;
 use waybill_client::{
     Client, ColumnValue, ErrorCode, Find, IndexDescription, IndexState, Lsn, Query, Row,
@@ -40,12 +41,15 @@ async fn decide_table(
     let (mut verdicts, mut planned_rows) = (Vec::new(), table.rows.values());
     // By the key of a row, the positions of the rows that need one of its unique values.
     let mut claims = BTreeMap::<Vec<u8>, Vec<usize>>::new();
-    for keys in table.list_batches(|_| true) {
-        let (old_rows, rows) = try_join(
-            table.read_rows(old_client, &keys),
-            table.read_rows(client, &keys),
+    let read_both = async |keys: &[&[u8]]| {
+        try_join(
+            table.read_rows(old_client, keys),
+            table.read_rows(client, keys),
         )
-        .await?;
+        .await
+    };
+    let mut batches = table.read_batches(|_| true, &read_both);
+    while let Some((keys, (old_rows, rows))) = batches.try_next().await? {
         let (mut owner_queries, mut claimants) = (Vec::new(), Vec::new());
         for (((key, old_row), row), planned) in
             keys.iter().zip(&old_rows).zip(&rows).zip(&mut planned_rows)
