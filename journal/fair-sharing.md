@@ -62,6 +62,7 @@ answers many other requests. The shorter attempt was not kept: it would send eve
 
 Pacing the parts was not enough, because the window shrank only in samples in which it had delayed somebody. The node's pacer usually delayed the flood first, and the window then returned to its initial size.
 It now also shrinks after any part of an import. For imports it has a floor of 16 MB/s, so that a user's ordinary import is never slower than the slowest one of a role.
+The table does not include this change, nor the quarter of the long reads; neither has run on a quiet machine.
 
 **Connections.** A user may have no more connections than there are free slots. That is half of the slots for one user alone, and leaves every later one half of the rest, without a setting.
 

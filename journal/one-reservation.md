@@ -21,3 +21,8 @@ Three had their own counter and guard type. A table file announced a large block
 Only the callback of the enclosing read had accounted for that, and nothing did in a commit's prefetch. `ReadAhead` now refuses them too.
 
 The misses of an attempt (`CacheMisses`) are still thread-local. They are an output, not a budget, and belong to the file system.
+
+## The cost
+
+Tracking reads in a closed loop, on a follower with 512 MiB and 1.5 million shipments, in four alternating runs of 4 s. The builds had no LTO, and the machine a load average of 80.
+CPU time per read was 7.5, 7.3, 8.1 and 7.3 µs before, and 9.6, 7.1, 7.3 and 7.2 µs after. That shows no difference beyond the noise.
