@@ -363,9 +363,8 @@ impl Sstable {
 
     /// Loads the filter and the index, each only if the budget allows pinning it.
     pub fn load_index_and_filter(&self) -> Result<(), StorageError> {
-        [&self.filter, &self.index]
-            .into_iter()
-            .try_for_each(|section| section.load_extents(&self.reader))
+        (self.filter.load_pages(&self.reader))
+            .and_then(|()| self.index.load_extents(&self.reader))
             .map_err(ReadError::into_storage_error)
     }
 
