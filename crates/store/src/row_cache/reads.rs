@@ -1,7 +1,8 @@
 //! How readers search and fill the cache.
 //!
 //! A full cache admits an entry only at its second miss within a short time, so that rows that are
-//! read once displace nothing and cost no copy.
+//! read once displace nothing and cost no copy. The same always holds for an empty prefix, which the
+//! filters find cheaply.
 
 use std::ops::ControlFlow;
 use std::sync::atomic::Ordering::Relaxed;
@@ -72,7 +73,9 @@ pub(crate) struct Fill<'a> {
     limit: usize,
     /// Whether the set has had or has refused this entry a short time ago.
     is_repeated: bool,
-    /// Created by [`Fill::begin`] if the entry is admitted.
+    /// Whether the entry is admitted if it has a row.
+    is_admitted: bool,
+    /// Created for the first row.
     builder: Option<Box<EntryBuilder>>,
 }
 
@@ -127,6 +130,7 @@ impl TableCache {
                 view_sequence,
                 limit,
                 is_repeated,
+                is_admitted: false,
                 builder: None,
             })
         };
@@ -170,20 +174,26 @@ impl TableCache {
 impl Fill<'_> {
     /// Decides whether the entry is admitted. Must precede its rows.
     pub fn begin(&mut self) {
-        if self.is_repeated || !self.cache.shared.sets.is_full() {
-            self.builder = Some(EntryBuilder::new(self.key.name, self.limit).into());
-        }
+        self.is_admitted = self.is_repeated || !self.cache.shared.sets.is_full();
     }
 
     #[inline]
     pub fn add_row(&mut self, key: &[u8], version: u64, value: &[u8]) {
-        if let Some(builder) = &mut self.builder {
-            builder.add_row(key, version, value);
+        if self.is_admitted {
+            self.get_builder().add_row(key, version, value);
         }
     }
 
+    #[inline]
+    fn get_builder(&mut self) -> &mut EntryBuilder {
+        (self.builder).get_or_insert_with(|| EntryBuilder::new(self.key.name, self.limit).into())
+    }
+
     /// Adds the entry if possible. The query must have reached its limit or its end.
-    pub fn finish(self) {
+    pub fn finish(mut self) {
+        if self.is_repeated {
+            self.get_builder();
+        }
         let Self { cache, key, .. } = self;
         let sets = &cache.shared.sets;
         cache.shared.get_counters().miss_count.fetch_add(1, Relaxed);

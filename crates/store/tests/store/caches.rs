@@ -319,3 +319,20 @@ fn full_cache_defers_the_filters_of_a_table_until_its_first_search() {
     write_other_table(&mut fixture);
     assert!(count_blocked_lookups(&fixture) < 100);
 }
+
+#[test]
+fn empty_prefix_is_cached_at_its_second_miss() {
+    let fixture = create_cold_store();
+    read_events(&fixture, 0..1, IoMode::Blocking);
+    let scan = ScanOptions {
+        lower: b"absent/",
+        upper: Some(b"absent0"),
+        ..ScanOptions::ALL
+    };
+    let hit_counts = [(); 3].map(|()| {
+        let rows = scan_rows(&fixture.store.get_view(), TABLE, scan, IoMode::Blocking);
+        assert_eq!(rows.unwrap(), []);
+        fixture.store.get_statistics().row_cache.hit_count
+    });
+    assert_eq!(hit_counts, [0, 0, 1]);
+}
