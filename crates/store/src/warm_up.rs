@@ -69,7 +69,7 @@ impl ColdFiles {
 impl<S> Store<S> {
     /// Returns whether the indexes and filters of the next files of table `id` stay on the disk.
     pub(crate) fn try_skip_loading(&self, id: TableId) -> bool {
-        self.row_cache.is_full()
+        self.row_cache.is_mostly_full()
             && (self.load_view().find_table(id))
                 .is_some_and(|table| table.cache.table_use.try_skip_loading())
     }

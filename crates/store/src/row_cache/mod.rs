@@ -106,9 +106,9 @@ impl RowCache {
         self.sets.set_capacity(capacity_bytes);
     }
 
-    /// See [`SetTable::is_full`].
-    pub fn is_full(&self) -> bool {
-        self.sets.is_full()
+    /// Returns whether the entries take most of the capacity, which changes with each import and flush.
+    pub fn is_mostly_full(&self) -> bool {
+        self.sets.get_used_bytes() > self.sets.get_capacity_bytes() / 4 * 3
     }
 
     /// Lets the writer drop the [old versions](old_versions) that precede the view with `sequence`.

@@ -2,11 +2,16 @@
 
 use std::ops::Range;
 
-use waybill_store::{EntryValue, IoMode, RowWrite, ScanOptions, StoreOptions};
+use waybill_store::{EntryValue, IoMode, RowWrite, ScanOptions, StoreOptions, View};
 
 use crate::fixture::*;
 
 const PREFIX_COUNT: u64 = 1000;
+const FIRST_PREFIX: ScanOptions<'static> = ScanOptions {
+    lower: b"00000/",
+    upper: Some(b"000000"),
+    ..ScanOptions::ALL
+};
 
 fn format_event_key(prefix_index: u64, lsn: u64) -> Vec<u8> {
     format!("{prefix_index:05}/{lsn:05}").into_bytes()
@@ -335,4 +340,37 @@ fn empty_prefix_is_cached_at_its_second_miss() {
         fixture.store.get_statistics().row_cache.hit_count
     });
     assert_eq!(hit_counts, [0, 0, 1]);
+}
+
+#[test]
+fn view_before_an_expiry_ignores_the_entries_that_were_filled_after_it() {
+    let mut fixture = create_cold_store();
+    read_events(&fixture, 100..101, IoMode::Blocking);
+    let old_view = fixture.store.get_view();
+    fixture.expire_rows(TABLE, fixture.model[&TABLE][&b"00000"[..]].0);
+    fixture.publish();
+    let count_events = |view: &View<_>| {
+        let rows = scan_rows(view, TABLE, FIRST_PREFIX, IoMode::Blocking);
+        rows.unwrap().len()
+    };
+    assert_eq!(count_events(&fixture.store.get_view()), 1);
+    assert_eq!(count_events(&old_view), 4);
+}
+
+#[test]
+fn row_beyond_an_entry_outlives_the_expiry_of_the_others() {
+    let mut fixture = create_cold_store();
+    let scan = ScanOptions {
+        limit: 5,
+        ..FIRST_PREFIX
+    };
+    let scan_events = |fixture: &Fixture| {
+        scan_rows(&fixture.store.get_view(), TABLE, scan, IoMode::Blocking).unwrap()
+    };
+    assert_eq!(scan_events(&fixture).len(), 4);
+    // The entry takes the first of these, pushes out the second, and ends before the third.
+    (0..3).for_each(|_| write_events(&mut fixture, 0..1));
+    fixture.expire_rows(TABLE, fixture.lsn);
+    fixture.publish();
+    assert_eq!(scan_events(&fixture).len(), 1);
 }
