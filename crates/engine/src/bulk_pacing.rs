@@ -31,7 +31,7 @@ const MAX_ZERO_FILLING_INSERT_RATE: f64 = 16e6;
 const MAX_ZERO_FILLING_LOG_RATE: f64 = 32e6;
 /// From this pressure on, bulk requests no longer take turns. On a saturated device, one request at
 /// a time is too slow even without idle time.
-const UNPACED_PRESSURE: f64 = 0.25;
+pub const UNPACED_PRESSURE: f64 = 0.25;
 /// Bulk I/O speeds up once a restart would replay more than this many checkpoint intervals, and has
 /// no pauses one interval later.
 const REGULAR_REPLAY_FRACTION: f64 = 1.25;

@@ -54,6 +54,7 @@ mod users;
 mod write_load;
 
 pub use archive_feed::{ArchiveFeed, FrameSource, find_page_end};
+pub use bulk_pacing::UNPACED_PRESSURE;
 pub use catalog::{Catalog, ColumnId, Table};
 pub use clock::{Clock, SystemClock};
 pub use commit::{

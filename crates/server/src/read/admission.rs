@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use waybill_engine::UNPACED_PRESSURE;
 use waybill_protocol::{Error, ErrorCode};
 use waybill_replication::Node;
 
@@ -30,11 +31,11 @@ const PROBE_INTERVAL_COUNT: u64 = 20;
 const FEW_REFUSALS_DIVISOR: usize = 20;
 /// Keeps a disk busy whose latency is above the target even without a queue.
 const MIN_LIMIT: f64 = 16.0;
-/// The limit shrinks by this factor as the store's pressure rises to 1. The requests of flushes, merges
-/// and the log then wait behind fewer reads.
+/// The limit shrinks by this factor as the store's pressure rises from [`UNPACED_PRESSURE`] to 1. The
+/// requests of flushes, merges and the log then wait behind fewer reads.
 const MIN_LIMIT_SCALE: f64 = 1.0 / 8.0;
-/// From this pressure on, the limit does not rise for an empty queue, because the writes need the disk.
-const MAX_BURST_PRESSURE: f64 = 0.5;
+/// From this part of that way on, the limit does not rise for an empty queue.
+const MAX_BURST_URGENCY: f64 = 0.5;
 /// The queue has run empty if it was shorter than this fraction of the limit.
 const EMPTY_QUEUE_DIVISOR: usize = 4;
 /// The share of the limit for bursts that remains after an interval without an empty queue.
@@ -141,7 +142,8 @@ impl LimitController {
         self.mean_completion_rate +=
             RATE_WEIGHT * (sample.completion_rate - self.mean_completion_rate);
         let limit = (self.mean_completion_rate * TARGET_LATENCY.as_secs_f64()).max(MIN_LIMIT);
-        let limit = limit * MIN_LIMIT_SCALE.powf(sample.store_pressure.min(1.0));
+        let urgency = (sample.store_pressure - UNPACED_PRESSURE) / (1.0 - UNPACED_PRESSURE);
+        let limit = limit * MIN_LIMIT_SCALE.powf(urgency.clamp(0.0, 1.0));
         let has_idled = |&last_limit: &usize| {
             sample.has_many_refusals && sample.min_pending_count * EMPTY_QUEUE_DIVISOR < last_limit
         };
@@ -149,7 +151,7 @@ impl LimitController {
             .map_or(BURST_LIMIT_DECAY * self.burst_limit, |limit| {
                 2.0 * limit as f64
             });
-        if sample.store_pressure >= MAX_BURST_PRESSURE {
+        if urgency >= MAX_BURST_URGENCY {
             self.burst_limit = 0.0;
         }
         let limit = limit.max(self.burst_limit).ceil() as usize;
@@ -260,14 +262,14 @@ mod tests {
 
     #[test]
     fn store_pressure_lowers_the_limit() {
-        let limits = [0.0, 0.5, 1.0, 3.0].map(|store_pressure| {
+        let limits = [0.0, 0.25, 0.625, 1.0, 3.0].map(|store_pressure| {
             let sample = Sample {
                 store_pressure,
                 ..QUEUED
             };
             repeat_sample(&mut LimitController::default(), sample, 50)
         });
-        assert_eq!(limits, [30, 11, 4, 4].map(Some));
+        assert_eq!(limits, [30, 30, 11, 4, 4].map(Some));
     }
 
     #[test]
