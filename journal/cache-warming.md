@@ -36,3 +36,15 @@ Other jobs kept the machine and its disk busy, and more so during the first row,
 | **48 batches, 7 s, 8 requests per ring** | 7.7, 7.8, 7.8 | 197,000 to 229,000 | 8.6, 8.5, 9.4, 7.9; 10.0, 8.1, 8.3, 9.0; 9.1, 7.0, 13.3, 9.8 |
 
 No read was refused. The warm-up takes all that the disk gives, which delays other nodes on the same disk. What the voters' passes gain after a failover was not measured.
+
+## A voter that becomes the primary
+
+Three nodes at a third of the peak hour's scale on a busy machine: 5 million shipments, 330,000 of them recent, cgroups of 750 MiB, 50,000 commits/s and 25,000 reads/s. The primary was killed after 78 s, and had missed 6% of its rows.
+Its successor missed 27% in its first 2 s, and 17% after 20 s. The rate held. The voter had had time for about one pass, so this is a lower bound of its warmth. One run, with all of these changes, none of which was measured alone:
+
+| Change | Reason |
+|---|---|
+| A new primary evicts its cached scans | They were over half of its cache, and their readers leave. A full cache admits a row only at its second miss, and the second miss of a cold row reads the disk again |
+| A pass pauses while the voter refuses reads | It used to start over, so on a busy voter it never passed the most used rows, which tracking reads load anyway |
+| A pass ends after 60 s | By calculation an unused entry lasts 200 to 360 s there, and a first pass over 700,000 rows would take longer |
+| Four batches in flight | With one, the disk's latency is added to the pause after each batch, which by calculation halves the 4,000 rows/s |

@@ -43,3 +43,12 @@ A lone primary on 6 cores of a busy machine: 14 million shipments, 7 to 8 GB, a 
 
 With all changes, the same primary started cold under an open loop of 150,000 commits/s. Its backlog peaked at 5.7 s after 20 s, it worked that off at 175,000 to 185,000/s, and it kept up from the 50th second on.
 Row cache misses fell from 30,000/s to 8,200, of which 7,500 are the commits that go to any shipment.
+
+`benchmarks/peak-hour/start-cold.sh` runs that load.
+
+## On separate machines
+
+In the next run of [the peak hour](peak-hour.md), the primary had 407 to 580 MiB of row cache and 7,500 to 8,700 misses per second, which is near the 7,500 that no cache can avoid.
+
+**Single commits took 19 to 69 s** during one backlog, and we suspected this queue. But no connection was queued in any sample of those minutes but the first, the primary used 4.3 to 4.8 of its 8 cores while the rate was lowest,
+and its slowest traced commit took 0.3 s. The generator's tunnel had dropped 119,000 packets, and the generator had sent 582,000 segments again. So we take those commits for TCP's exponential backoff. The counters were not timed to the event.

@@ -41,6 +41,8 @@ One thread on a busy machine, 90 million ids. Memory includes the writer's two g
 | In batches of 8, all prefetched first | 0.44 to 0.59 | 2.2 to 3.0 | 1.3 |
 | The same, prefetching one id ahead | | | 0.95 |
 
+Testing four planes per branch, in place of eight, then took the last row to 0.83 to 1.06 µs, beside 0.93 to 1.41 in runs at the same time.
+
 So 108 MiB cost about 0.5 µs per commit, and 0.6% more cold commits. A generation now takes a tenth of the budget in place of a sixth. From a limit of about 4 GiB on it has 16 million ids either way, and only the filters remain of the change.
 
 Building takes 50 to 80 ns per id, so 5 to 7 s after a restart. The tags load about 20 times as fast, and the row cache is still empty then. So they load first, and the filters replace them one by one.

@@ -22,6 +22,7 @@ const COLUMNS_PER_BLOCK: usize = u64::BITS as usize;
 const FIRST_PLANE_COUNT: usize = 8;
 const SECOND_PLANE_COUNT: usize = 3;
 const PLANE_COUNT: usize = FIRST_PLANE_COUNT + SECOND_PLANE_COUNT;
+const PLANES_PER_BRANCH: usize = 4;
 /// With fewer columns, the equations of the ids imply those of many other ids.
 const COLUMNS_PER_100_IDS: u64 = 110;
 /// Each **shard** of this many segments is solved by itself, within the CPU cache.
@@ -131,10 +132,18 @@ impl Equation {
     fn is_satisfied_by<const COUNT: usize>(&self, blocks: &[[AtomicU64; COUNT]]) -> bool {
         let masks = u128::from(self.coefficients) << (self.first_column % COLUMNS_PER_BLOCK);
         let (low_mask, high_mask) = (masks as u64, (masks >> u64::BITS) as u64);
-        let sums = blocks[0].iter().zip(&blocks[1]).map(|(low, high)| {
-            get_parity((low.load(Relaxed) & low_mask) ^ (high.load(Relaxed) & high_mask))
-        });
-        sums.fold(0, |all, sum| all | sum) == 0
+        let get_sum = |index: usize| {
+            let [low, high] = [0, 1].map(|block| blocks[block][index].load(Relaxed));
+            get_parity((low & low_mask) ^ (high & high_mask))
+        };
+        // A branch after each plane would be mispredicted half of the time.
+        (0..COUNT).step_by(PLANES_PER_BRANCH).all(|start| {
+            let mut sums = 0;
+            for index in start..COUNT.min(start + PLANES_PER_BRANCH) {
+                sums |= get_sum(index);
+            }
+            sums == 0
+        })
     }
 }
 
