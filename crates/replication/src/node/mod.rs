@@ -59,10 +59,7 @@ impl Node {
 
     fn start_threads(driver: Driver) -> io::Result<Arc<Self>> {
         let sender_runtime = Builder::new_multi_thread()
-            .worker_threads(
-                std::env::var("WAYBILL_X_SENDERS")
-                    .map_or(SENDER_THREAD_COUNT, |text| text.parse().unwrap()),
-            )
+            .worker_threads(SENDER_THREAD_COUNT)
             .thread_name("log-sender")
             .on_thread_start(|| ThreadClass::Pipeline.apply())
             .enable_all()

@@ -25,14 +25,6 @@ const MAX_PROJECTED_UTILIZATION: f64 = 0.75;
 /// would otherwise do so several times per second, and move its connections each time.
 const HOLD_TIME: Duration = Duration::from_secs(2);
 
-/// Returns the share of the utilization limits that applies to `count` active threads.
-fn get_limit_factor(count: usize) -> f64 {
-    static FACTOR: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-        std::env::var("WAYBILL_X_UTILIZATION").map_or(1.0, |text| text.parse().unwrap())
-    });
-    if count > 2 { *FACTOR } else { 1.0 }
-}
-
 /// The time since `start_time` in which a thread has not waited for events.
 pub struct BusyTime {
     start_time: Instant,
@@ -114,13 +106,9 @@ impl ThreadScaler {
         }
         let mut count = self.active_count.load(Relaxed);
         let utilization = period.get_max_utilization();
-        let load = utilization * count as f64;
-        let has_room = |&count: &usize| {
-            load <= MAX_PROJECTED_UTILIZATION * get_limit_factor(count) * count as f64
-        };
-        let needed_count = (1..count).find(has_room).unwrap_or(count);
+        let needed_count = (utilization * count as f64 / MAX_PROJECTED_UTILIZATION).ceil() as usize;
         period.needed_count = period.needed_count.max(needed_count);
-        let is_overloaded = is_saturated || utilization > MAX_UTILIZATION * get_limit_factor(count);
+        let is_overloaded = is_saturated || utilization > MAX_UTILIZATION;
         let has_surplus = !is_overloaded && period.needed_count < count;
         if is_overloaded {
             count = (count + 1).min(self.thread_count);
