@@ -32,6 +32,8 @@ class Connection:
     def __init__(self) -> None:
         self.socket = open_connection(os.environ["WAYBILL_ADDRESS"])
         self.reader = self.socket.makefile("rb")
+        if password := os.environ.get("WAYBILL_PASSWORD"):
+            self.run_command(f"AUTH {password}")
 
     def read_reply(self) -> str:
         """Returns the text of a reply. The elements of an array are joined by spaces."""
