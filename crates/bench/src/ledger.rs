@@ -23,7 +23,8 @@ use crate::text::{self, format_hex, parse_hex, scramble_bits};
 pub const SHIPMENT_SIZE_BYTES: u64 = 200;
 pub(crate) const DEPOT_COUNT: u32 = 300;
 
-pub(crate) const TABLES: [(&str, &[(&str, ColumnType)]); 5] = [
+/// The name and the columns of each table.
+pub const TABLES: [(&str, &[(&str, ColumnType)]); 5] = [
     (
         "shipments",
         &[
@@ -47,7 +48,7 @@ pub(crate) fn get_unix_micros() -> u64 {
 
 /// The key of a shipment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct TrackingNumber(pub [u8; 18]);
+pub struct TrackingNumber(pub [u8; 18]);
 
 impl TrackingNumber {
     /// Consecutive indexes give unrelated keys, so imports arrive unsorted.
@@ -82,7 +83,7 @@ impl TrackingNumber {
 
 /// Identifies a scan commit and its event. Later commits have higher ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct EventId(pub u64);
+pub struct EventId(pub u64);
 
 impl EventId {
     /// Returns an id above those of all earlier runs.

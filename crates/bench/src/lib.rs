@@ -37,7 +37,7 @@ mod wide_rows;
 
 pub use audit::{count_shipments, sum_counters, summarize_events};
 pub use import::{ImportMode, ImportReport, run_checked_import};
-pub use ledger::{SHIPMENT_SIZE_BYTES, put_shipments};
+pub use ledger::{EventId, SHIPMENT_SIZE_BYTES, TABLES, TrackingNumber, put_shipments};
 pub use load::{Load, LoadStatistics, Topology};
 pub use options::{BenchOptions, LoadOptions, Mix, Rate, RowStyle, Shape};
 pub use preload::prepare_ledger;

@@ -22,10 +22,12 @@ mod cache;
 mod compression;
 mod cursor;
 mod descriptor;
-mod extent;
+#[doc(hidden)]
+pub mod extent;
 mod extent_cache;
 mod filter;
-mod footer;
+#[doc(hidden)]
+pub mod footer;
 mod index;
 mod key_prefix;
 mod omission;

@@ -17,7 +17,8 @@ mod compaction;
 mod incoming;
 mod key;
 mod layer;
-mod manifest;
+#[doc(hidden)]
+pub mod manifest;
 mod options;
 mod range_tombstones;
 mod read;

@@ -22,7 +22,7 @@ const FORMAT: SealedFormat = SealedFormat {
 };
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Manifest {
+pub struct Manifest {
     pub lsn: u64,
     pub metadata: Vec<u8>,
     /// Exceeds every file number and run id in `tables`.
@@ -31,7 +31,7 @@ pub(crate) struct Manifest {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct TableRecord {
+pub struct TableRecord {
     pub options: TableOptions,
     /// The rows with a lower version have expired.
     pub expiry_lsn: u64,
@@ -40,7 +40,7 @@ pub(crate) struct TableRecord {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct RunRecord {
+pub struct RunRecord {
     pub id: u64,
     /// Shared by the runs that one staging spilled, and otherwise unique.
     pub origin: u64,
@@ -79,7 +79,7 @@ impl RunRecord {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct FileRecord {
+pub struct FileRecord {
     pub number: u64,
     pub max_version: u64,
     pub operand_count: u64,

@@ -15,7 +15,7 @@ pub(crate) const MIN_USABLE_KEY_COUNT: usize = 8;
 const SMALL_SAMPLE_BYTES_DIVISOR: u64 = 512;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct KeySample {
+pub struct KeySample {
     /// In key order. Each key stands for `weight` bytes of entries around it.
     keys: Vec<(Vec<u8>, u64)>,
     total_weight: u64,
