@@ -16,6 +16,8 @@ use crate::{Checkpoint, Result, Store, TableId};
 
 /// Adds about half a second to a start with a cold page cache.
 const MAX_WARM_UP_BYTES: u64 = 256 << 20;
+/// So do the two disk reads of each of this many files, however small their filters are.
+const MAX_WARM_UP_FILE_COUNT: usize = 1024;
 
 /// Whether the layers of a table were searched since the store was opened.
 #[derive(Default)]
@@ -91,7 +93,9 @@ impl<S> Store<S> {
         let is_loaded = |file: &mut Weak<TableFile>| {
             (file.upgrade()).is_none_or(|file| file.sstable.load_index_and_filter().is_ok())
         };
-        while self.directory.cache.get_pinned_bytes() < MAX_WARM_UP_BYTES
+        let min_remaining_count = files.len().saturating_sub(MAX_WARM_UP_FILE_COUNT);
+        while files.len() > min_remaining_count
+            && self.directory.cache.get_pinned_bytes() < MAX_WARM_UP_BYTES
             && files.pop_if(is_loaded).is_some()
         {}
     }
