@@ -83,7 +83,8 @@ class ToolResult:
 def run_tool(*arguments: object) -> ToolResult:
     """Runs a subcommand, which must succeed. The bytes are those of `read` and `write` calls."""
     start_time = time.monotonic()
-    process = subprocess.Popen([WAYBILL, *map(str, arguments)], stdout=subprocess.DEVNULL)
+    command = [WAYBILL, *map(str, arguments), "--log-level", "warn"]
+    process = subprocess.Popen(command, stdout=subprocess.DEVNULL)
     os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
     duration_s, counters = time.monotonic() - start_time, read_process_counters(process.pid)
     _, status, usage = os.wait4(process.pid, 0)
@@ -139,6 +140,15 @@ class Node:
     def get_counters(self) -> dict[str, int]:
         assert self.process
         return read_process_counters(self.process.pid)
+
+    def read_log(self) -> str:
+        return self.directory.with_suffix(".log").read_text()
+
+    def settle_files(self) -> None:
+        """Takes a checkpoint, and waits until the idle node has removed its obsolete files."""
+        self.run_command("DB.CHECKPOINT")
+        store = self.directory / "store"
+        wait_until(lambda: sum_file_bytes(store, "*.sst") == self.get_number("store_file_bytes"))
 
     def is_serving(self) -> bool:
         assert self.process

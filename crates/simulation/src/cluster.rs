@@ -12,6 +12,7 @@ use crate::early_shipping::check_early_shipping;
 use crate::lost_nodes::MemberAges;
 use crate::node::Machine;
 use crate::reads::{are_indexes_settled, check_whole_view};
+use crate::repairs::Repairs;
 use crate::violation::{ensure, violation};
 use crate::waits::{Declarations, Waits};
 use crate::workload::{Client, Importer};
@@ -31,6 +32,7 @@ pub struct Cluster {
     pub(crate) machines: Vec<Machine>,
     pub(crate) member_ages: MemberAges,
     pub(crate) declarations: Declarations,
+    pub(crate) repairs: Repairs,
     clients: Vec<Client>,
     importers: Vec<Importer>,
     /// Whether clients create new requests. They always complete their earlier ones.
@@ -52,6 +54,7 @@ impl Cluster {
             is_under_load: true,
             member_ages: MemberAges::default(),
             declarations: Declarations::default(),
+            repairs: Repairs::default(),
             world,
         }
     }
@@ -222,6 +225,16 @@ impl Cluster {
             self.member_ages.record_step(machine);
             self.declarations.record_step(machine);
             check_early_shipping(&self.machines, choice / MACHINE_WEIGHT)?;
+            if let Some(archive) = world.archive.clone()
+                && world.choose_one_in(64)
+                && let Some(database) = machine.get_database()
+            {
+                archive.run_step(world, &database);
+            }
+            if world.settings.has_table_damage && world.choose_one_in(8) {
+                let index = machine.index;
+                self.repairs.run_step(world, &mut self.machines, index)?;
+            }
             return Ok(());
         }
         // A deposed primary accepts writes until it learns of its successor.

@@ -20,6 +20,7 @@
 //!   role. The model assumes a history that only grows, so a promotion that discards frames must
 //!   first remove them from it.
 
+mod archive;
 mod bit_flips;
 mod cluster;
 mod early_shipping;
@@ -29,6 +30,7 @@ mod model;
 mod node;
 mod operator;
 mod reads;
+mod repairs;
 mod runner;
 mod settings;
 mod sweep;

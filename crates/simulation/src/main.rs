@@ -33,6 +33,10 @@ enum Mode {
     OldDisks,
     /// As `failover`, with re-seeds that have no room for two copies.
     SmallDisks,
+    /// Bit flips in table files under any workload, and their repair beside crashes and failing peers.
+    Repairs,
+    /// As `random` or `failover`, with followers that catch up from a backup's log.
+    Archive,
     /// A kill, a power loss and an I/O error at every I/O step of a small scenario.
     DiskFaults,
     /// Every bit flip of a small data directory.
@@ -98,6 +102,8 @@ fn run_simulations(options: &Options) -> Result<Counters, Failure> {
         | Mode::Failover
         | Mode::Transitions
         | Mode::SmallDisks
+        | Mode::Repairs
+        | Mode::Archive
         | Mode::OldDisks => run_cases(seeds, thread_count, |seed| {
             let mut settings = match options.mode {
                 Mode::Operands => Settings::from_seed_with_operands(seed),
@@ -106,6 +112,8 @@ fn run_simulations(options: &Options) -> Result<Counters, Failure> {
                 Mode::Failover => Settings::from_seed_with_failover(seed),
                 Mode::Transitions => Settings::from_seed_with_transitions(seed),
                 Mode::OldDisks => Settings::from_seed_with_old_disks(seed),
+                Mode::Repairs => Settings::from_seed_with_table_damage(seed),
+                Mode::Archive => Settings::from_seed_with_archive(seed),
                 Mode::SmallDisks => Settings::from_seed_with_small_disks(seed),
                 _ => Settings::from_seed(seed),
             };

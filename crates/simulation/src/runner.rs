@@ -53,6 +53,9 @@ fn run_faults(cluster: &mut Cluster) -> Result {
         }
     }
     let mut injector = FaultInjector::new(cluster);
+    if cluster.world.settings.has_table_damage {
+        return injector.run_with_table_damage(cluster);
+    }
     let has_old_disks = cluster.world.settings.has_old_disks;
     if has_old_disks {
         // The rollback of a disk that was saved before the first follower is undetectable.

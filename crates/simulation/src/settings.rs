@@ -65,6 +65,10 @@ pub struct Settings {
     pub has_old_disks: bool,
     /// Whether followers must re-seed on disks that have no room for two copies.
     pub has_small_disks: bool,
+    /// Whether table files are damaged, and the nodes repair them.
+    pub has_table_damage: bool,
+    /// Whether followers can take truncated log from a backup.
+    pub has_archive: bool,
     /// Whether each node gets `READ LATEST` requests, which add heartbeats.
     pub has_latest_reads: bool,
     /// Whether the requests are mostly updates, merging imports and expiries of one table.
@@ -137,6 +141,8 @@ impl Settings {
             targets_transitions: false,
             has_old_disks: false,
             has_small_disks: false,
+            has_table_damage: false,
+            has_archive: false,
             has_latest_reads: seed.is_multiple_of(3),
             targets_operands: false,
             has_indexes: false,
@@ -159,6 +165,36 @@ impl Settings {
         settings.has_small_disks = true;
         settings.database.log_retention_bytes = 1 << 10;
         settings.database.disk_reserve_bytes = 1 << 10;
+        settings
+    }
+
+    /// Derives the settings of a run with damaged table files, and any of the workloads.
+    pub fn from_seed_with_table_damage(seed: u64) -> Self {
+        let modes = [
+            Self::from_seed,
+            Self::from_seed_with_failover,
+            Self::from_seed_with_operands,
+            Self::from_seed_with_indexes,
+            Self::from_seed_with_column_changes,
+        ];
+        let mut settings = modes[seed as usize % modes.len()](seed);
+        settings.has_table_damage = true;
+        let node_count = settings.upstreams.len().max(2 + seed as usize / 2 % 2);
+        settings.upstreams.resize(node_count, Some(0));
+        let database = &mut settings.database;
+        database.checkpoint_interval_bytes = database.checkpoint_interval_bytes.min(32 << 10);
+        if settings.has_failover || seed.is_multiple_of(3) {
+            database.log_retention_bytes = u64::MAX;
+        }
+        settings
+    }
+
+    /// Derives the settings of a run in which the log is soon truncated, and a backup has most of it.
+    /// Half of them have failover.
+    pub fn from_seed_with_archive(seed: u64) -> Self {
+        let mut settings = [Self::from_seed, Self::from_seed_with_failover][seed as usize % 2](seed);
+        settings.has_archive = true;
+        settings.database.log_retention_bytes = 1 << 10;
         settings
     }
 

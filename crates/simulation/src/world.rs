@@ -14,6 +14,7 @@ use waybill_cluster_driver::{
 use waybill_replication::{NodeId, Peer, ProcessId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::archive::Archive;
 use crate::model::Model;
 use crate::{NodeIndex, Settings};
 
@@ -69,6 +70,7 @@ pub(crate) struct World {
     pub model: Model,
     pub history: History,
     pub report: Report,
+    pub archive: Option<Arc<Archive>>,
     pub term_starts: BTreeMap<u64, TermStart>,
     /// When a machine last got an old or empty disk.
     pub last_disk_replacement: Option<Duration>,
@@ -103,6 +105,7 @@ impl World {
                 trace_hash: 0,
                 counters: Counters::default(),
             },
+            archive: settings.has_archive.then(Arc::default),
             term_starts: BTreeMap::new(),
             last_disk_replacement: None,
             outdated_primary_time: None,

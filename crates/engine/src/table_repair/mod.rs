@@ -28,7 +28,7 @@ pub use self::source::answer_repair_request;
 use crate::commit_ids::{create_id_validators, is_derived_table, list_common_ranges};
 use crate::replay::Replayer;
 use crate::row_validator::create_row_validators;
-use crate::{Catalog, Database, View};
+use crate::{Catalog, Database, Stage, View};
 
 /// Why a step of a repair has failed.
 #[derive(Debug, thiserror::Error)]
@@ -152,6 +152,8 @@ impl TableRepair {
             sender,
         });
         database.reach_boundary(&mut applier.boundary_request, &mut applier.replayer);
+        // A boundary finishes the queued inserts, for which a replayed step may have waited.
+        database.signals.wake_stage(Stage::Publish);
         Ok(())
     }
 

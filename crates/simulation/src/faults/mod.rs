@@ -3,6 +3,7 @@
 mod disks;
 mod old_disks;
 mod small_disks;
+mod table_damage;
 
 use std::time::Duration;
 

@@ -469,7 +469,7 @@ impl Machine {
     }
 
     /// Checks that an injected fault explains `error`.
-    fn check_error(&self, world: &mut World, error: &StorageError) -> Result {
+    pub fn check_error(&self, world: &mut World, error: &StorageError) -> Result {
         let (name, is_explained) = match error.get_io_kind() {
             _ if error.is_corruption() => {
                 ("steps failed by stored damage", world.has_stored_damage)

@@ -97,7 +97,8 @@ impl Process {
         index: NodeIndex,
         file_system: SharedFileSystem,
     ) -> Result<Self, NodeError> {
-        let (options, clock) = (world.settings.get_node_options(index), world.create_clock());
+        let (mut options, clock) = (world.settings.get_node_options(index), world.create_clock());
+        options.log_archive = world.archive.clone().map(|archive| archive as _);
         let preemptor = Preemptor::default();
         let mut driver = NodeDriver::open(
             index,

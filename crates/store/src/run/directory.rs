@@ -22,7 +22,7 @@ use crate::run::spare_files::SpareFiles;
 /// Fewer files are opened without helper threads, and so deterministically.
 const MIN_PARALLEL_FILE_COUNT: usize = 1024;
 /// Each `open` of a cold file waits for its directory entry and its inode.
-const READ_AHEAD_THREAD_COUNT: usize = 8;
+const READ_AHEAD_THREAD_COUNT: usize = 64;
 
 pub(crate) fn format_file_name(number: u64) -> String {
     format!("{number:012}.sst")

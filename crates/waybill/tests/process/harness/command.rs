@@ -61,8 +61,19 @@ pub fn run_in_directory(arguments: &str, directory: &Path) -> Output {
     run_command(build_command(arguments).arg("--data-dir").arg(directory))
 }
 
+/// SIGSTOP goes to one thread, and the others run until that one gets a core. So this waits for that.
 pub fn send_signal(pid: i32, signal: Signal) {
     kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
+    let has_stopped = |task: std::fs::DirEntry| {
+        let status = std::fs::read_to_string(task.path().join("status"));
+        status.is_ok_and(|text| text.contains("\nState:\tT") || text.contains("\nState:\tt"))
+    };
+    if signal == Signal::STOP {
+        super::wait_until("the process stops", || {
+            let tasks = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter();
+            tasks.flatten().flatten().any(has_stopped) || !is_running(pid)
+        });
+    }
 }
 
 /// A zombie does not count as running, once its last thread has exited and released its locks.

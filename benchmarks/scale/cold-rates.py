@@ -1,0 +1,81 @@
+#!/usr/bin/env python3
+"""Compares a cold `verify`, export and restore with the sequential rates of the disk.
+
+Rates are in MB of table files per second. The export goes to a pipe, so that only the node uses the
+disk. The repository is in --repository-parent, which stands for a link that is faster than the disk.
+"""
+
+import argparse
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+
+from local_nodes import (
+    Node,
+    evict_page_cache,
+    measure_seconds,
+    print_result,
+    run_ledger_load,
+    run_tool,
+)
+
+
+def transfer_files(paths: list[Path], *options: str) -> None:
+    for path in paths:
+        arguments = [option.format(path.name) for option in options]
+        subprocess.run(["dd", f"if={path}", "bs=4M", "status=none", *arguments], check=True)
+
+
+def measure_rates(node: Node, repository: Path, arguments: argparse.Namespace) -> None:
+    store, copy = node.directory / "store", arguments.directory / "copy"
+    options = f"--shipments {arguments.shipments} --rows {arguments.rows} --import-interval 0"
+    with run_ledger_load([node], *options.split(), "--read-rate", 0, "--duration", 1):
+        pass
+    node.settle_files()
+    run_tool("backup", "--address", node.address, "--repository", repository)
+    table_bytes, rates = node.get_number("store_file_bytes"), {}
+
+    def measure_rate(name: str, action: Callable[[], object]) -> None:
+        evict_page_cache(store)
+        rates[name] = round(table_bytes / 1e6 / measure_seconds(action))
+        shutil.rmtree(copy, ignore_errors=True)
+
+    def write_copy() -> None:
+        copy.mkdir()
+        transfer_files(list(repository.glob("tables/*")), f"of={copy}/{{}}", "conv=fdatasync")
+
+    paths, address = list(store.glob("*.sst")), ("--address", node.address)
+    measure_rate("dd_read", lambda: transfer_files(paths, "iflag=direct", "of=/dev/null"))
+    measure_rate("verify", lambda: run_tool("verify", *address))
+    measure_rate("export", lambda: run_tool("export", *address, "shipments"))
+    measure_rate("dd_write", write_copy)
+    measure_rate(
+        "restore", lambda: run_tool("restore", "--repository", repository, "--data-dir", copy)
+    )
+    print_result("cold rates", table_bytes=table_bytes, **rates)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, help="new; removed at the end")
+    parser.add_argument("--shipments", type=int, default=10_000_000)
+    parser.add_argument("--rows", choices=["fixed", "varied"], default="fixed")
+    parser.add_argument("--repository-parent", default="/dev/shm")
+    parser.add_argument("--port", type=int, default=7400)
+    arguments = parser.parse_args()
+    arguments.directory.mkdir()
+    options = ("--memory-limit", "2GiB", "--log-retention", "64MiB")
+    with (
+        tempfile.TemporaryDirectory(dir=arguments.repository_parent) as repository,
+        Node(arguments.directory / "node", arguments.port, *options) as node,
+    ):
+        run_tool("init", "--data-dir", node.directory)
+        node.start()
+        measure_rates(node, Path(repository), arguments)
+    shutil.rmtree(arguments.directory)
+
+
+if __name__ == "__main__":
+    main()
