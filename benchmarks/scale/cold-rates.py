@@ -10,6 +10,8 @@ import shutil
 import subprocess
 import tempfile
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from local_nodes import (
@@ -23,9 +25,14 @@ from local_nodes import (
 
 
 def transfer_files(paths: list[Path], *options: str) -> None:
-    for path in paths:
+    """Runs `dd` on four files at a time. `{}` in an option stands for the file's name."""
+
+    def transfer_file(path: Path) -> None:
         arguments = [option.format(path.name) for option in options]
         subprocess.run(["dd", f"if={path}", "bs=4M", "status=none", *arguments], check=True)
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(transfer_file, paths))
 
 
 def measure_rates(node: Node, repository: Path, arguments: argparse.Namespace) -> None:
@@ -44,12 +51,15 @@ def measure_rates(node: Node, repository: Path, arguments: argparse.Namespace) -
 
     def write_copy() -> None:
         copy.mkdir()
-        transfer_files(list(repository.glob("tables/*")), f"of={copy}/{{}}", "conv=fdatasync")
+        options = (f"of={copy}/{{}}", "oflag=direct", "conv=fdatasync")
+        transfer_files(list(repository.glob("tables/*")), *options)
 
     paths, address = list(store.glob("*.sst")), ("--address", node.address)
     measure_rate("dd_read", lambda: transfer_files(paths, "iflag=direct", "of=/dev/null"))
     measure_rate("verify", lambda: run_tool("verify", *address))
-    measure_rate("export", lambda: run_tool("export", *address, "shipments"))
+    for count in arguments.connections:
+        export = partial(run_tool, "export", *address, "--connections", count, "shipments")
+        measure_rate(f"export_{count}", export)
     measure_rate("dd_write", write_copy)
     measure_rate(
         "restore", lambda: run_tool("restore", "--repository", repository, "--data-dir", copy)
@@ -62,6 +72,7 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="new; removed at the end")
     parser.add_argument("--shipments", type=int, default=10_000_000)
     parser.add_argument("--rows", choices=["fixed", "varied"], default="fixed")
+    parser.add_argument("--connections", type=int, nargs="+", default=[4, 16], help="of an export")
     parser.add_argument("--repository-parent", default="/dev/shm")
     parser.add_argument("--port", type=int, default=7400)
     arguments = parser.parse_args()

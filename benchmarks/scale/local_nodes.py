@@ -14,6 +14,8 @@ from typing import Any
 import redis
 
 WAYBILL = os.environ.get("WAYBILL", "target/release/waybill")
+# A node merges more eagerly after this time without commits.
+IDLE_DELAY_S = 5
 Record = dict[str, Any]
 
 
@@ -145,10 +147,16 @@ class Node:
         return self.directory.with_suffix(".log").read_text()
 
     def settle_files(self) -> None:
-        """Takes a checkpoint, and waits until the idle node has removed its obsolete files."""
+        """Takes a checkpoint, and waits until the idle node has ended its merges."""
         self.run_command("DB.CHECKPOINT")
         store = self.directory / "store"
-        wait_until(lambda: sum_file_bytes(store, "*.sst") == self.get_number("store_file_bytes"))
+
+        def is_settled() -> bool:
+            file_bytes = sum_file_bytes(store, "*.sst")
+            time.sleep(IDLE_DELAY_S + 1)
+            return file_bytes == self.get_number("store_file_bytes")
+
+        wait_until(is_settled)
 
     def is_serving(self) -> bool:
         assert self.process
@@ -159,8 +167,14 @@ class Node:
 
 
 @contextmanager
-def run_ledger_load(nodes: Sequence[Node], *options: object) -> Iterator[Record]:
-    """Runs `waybill bench` beside the block, and then until its end. Fills in its summary."""
+def run_ledger_load(
+    nodes: Sequence[Node], *options: object, damaged_path: Path | None = None
+) -> Iterator[Record]:
+    """Runs `waybill bench` beside the block, and then until its end. Fills in its summary.
+
+    `bench` counts `CORRUPT` as a wrong answer and quotes only the first, which may name
+    `damaged_path`.
+    """
     addresses = ",".join(node.address for node in nodes)
     command = [WAYBILL, "bench", "--address", addresses, "--json", *map(str, options)]
     figures: Record = {}
@@ -174,7 +188,9 @@ def run_ledger_load(nodes: Sequence[Node], *options: object) -> Iterator[Record]
             process.kill()
     summary = json.loads(output.splitlines()[-1])
     assert summary["type"] == "summary", errors
-    assert summary["wrong_answer_count"] == 0, summary["wrong_answers"]
+    if first := summary["wrong_answers"]["first"]:
+        assert first.startswith(f"CORRUPT corruption in {damaged_path} "), summary
+        figures["corrupt_reply_count"] = summary["wrong_answer_count"]
     for traffic in ("commits", "reads"):
         figures[traffic] = {"rate": summary[traffic]["rate"], **summary[traffic]["latency_ms"]}
     figures |= {name: summary[name] for name in ("acknowledged_commit_count", "errors")}

@@ -50,11 +50,11 @@ class Cluster:
         with self.run_load(1):
             pass
 
-    def run_load(self, duration_s: int) -> AbstractContextManager[Record]:
+    def run_load(self, duration_s: int, damaged_path: Path | None = None) -> AbstractContextManager[Record]:
         rate = self.arguments.commit_rate
         options = f"--shipments {self.arguments.shipments} --duration {duration_s} --no-discovery"
         options += f" --commit-rate {rate} --read-rate {2 * rate} --import-interval 0 --warm-up 0"
-        return run_ledger_load(self.nodes[:3], *options.split())
+        return run_ledger_load(self.nodes[:3], *options.split(), damaged_path=damaged_path)
 
     def verify_nodes(self) -> None:
         run_tool("verify", "--address", self.primary.address)
@@ -94,7 +94,7 @@ def measure_repair(cluster: Cluster, node: Node) -> None:
     def get_increase(field: str) -> int:
         return node.get_number(field) - int(initial[field])
 
-    with cluster.run_load(12) as figures:
+    with cluster.run_load(12, path) as figures:
         flip_bit(path)
         detection_s = wait_until(
             lambda: get_increase("damaged_file_count") or get_increase("repaired_file_count")

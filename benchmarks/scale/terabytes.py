@@ -19,11 +19,10 @@ from local_nodes import (
     run_ledger_load,
     run_tool,
     summarize_ms,
-    wait_until,
 )
 
 RUN_COUNT = 20
-LOAD_OPTIONS = "--shipments 200000 --commit-rate 10000 --read-rate 20000 --import-rows 100000"
+LOAD_OPTIONS = "--shipments 200000 --commit-rate 40000 --read-rate 80000 --import-interval 0"
 
 
 def create_database(node: Node, generator: str, file_count: int) -> None:
@@ -58,7 +57,6 @@ def measure_checkpoint(node: Node) -> float:
 
 
 def measure_node(node: Node, file_count: int) -> None:
-    evict_page_cache(node.directory)
     start_s = node.start() + measure_seconds(lambda: check_row(node, file_count))
     print_result("cold start", seconds=start_s, file_bytes=node.get_number("store_file_bytes"))
     durations_s = [measure_seconds(lambda: check_row(node, file_count)) for _ in range(2000)]
@@ -68,19 +66,19 @@ def measure_node(node: Node, file_count: int) -> None:
     first_s, *later_s = (measure_checkpoint(node) for _ in range(21))
     print_result("checkpoints", first_ms=first_s * 1000, later_ms=summarize_ms(later_s))
 
-    with run_ledger_load([node], *LOAD_OPTIONS.split(), "--duration", 20) as figures:
+    with run_ledger_load([node], *LOAD_OPTIONS.split(), "--duration", 10) as figures:
         pass
     print_result("ledger load", **figures, resident_mib=node.get_counters()["VmRSS"] // 1024)
     node.stop(signal.SIGKILL)
     print_result("start after a crash", seconds=node.start())
 
     expiry_lsn, store = RUN_COUNT // 2 + 1, node.directory / "store"
-    with run_ledger_load([node], *LOAD_OPTIONS.split(), "--duration", 30) as figures:
+    with run_ledger_load([node], *LOAD_OPTIONS.split(), "--duration", 15) as figures:
         command = ("TABLE.EXPIRE", "-", "blobs", "BEFORE", expiry_lsn)
         expiry_s = measure_seconds(lambda: node.run_command(*command))
         node.run_command("DB.CHECKPOINT")
-        removal_s = wait_until(lambda: len(os.listdir(store)) < file_count * 0.55)
-    print_result("expiry of half", ms=expiry_s * 1000, removal_s=removal_s, **figures)
+    removed_count = file_count - len(os.listdir(store))
+    print_result("expiry of half", ms=expiry_s * 1000, removed_count=removed_count, **figures)
     durations_s = [
         measure_seconds(lambda: check_row(node, file_count, expiry_lsn)) for _ in range(2000)
     ]
@@ -94,10 +92,14 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="new; needs 45 kB per file")
     parser.add_argument("--file-count", type=int, default=200_000, help="of 100 MB each")
     parser.add_argument("--generator", default="target/release/examples/terabytes")
+    parser.add_argument("--drop-caches", action="store_true", help="also all inodes; needs root")
     parser.add_argument("--port", type=int, default=7400)
     arguments = parser.parse_args()
     with Node(arguments.directory, arguments.port, "--memory-limit", "8GiB") as node:
         create_database(node, arguments.generator, arguments.file_count)
+        evict_page_cache(node.directory)
+        if arguments.drop_caches:
+            Path("/proc/sys/vm/drop_caches").write_text("3")
         measure_node(node, arguments.file_count)
 
 

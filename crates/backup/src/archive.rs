@@ -12,7 +12,7 @@ use crate::log_merge::merge_log_objects;
 use crate::objects::{LogObject, Object};
 use crate::planner::Planner;
 use crate::repository::{Gap, Head};
-use crate::retention::remove_old_objects;
+use crate::retention::{is_removal_due, remove_old_objects};
 use crate::writer::Writer;
 use crate::{BackupOptions, ignore_corruption};
 
@@ -219,11 +219,12 @@ async fn run_maintenance(
     previous: AuditRecord,
     options: &BackupOptions,
 ) -> Result<AuditRecord> {
-    let audit = audit_repository(writer, end_lsn, &previous, options).await?;
+    let is_removal_due = is_removal_due(writer, options.retention).await?;
+    let audit = audit_repository(writer, end_lsn, &previous, is_removal_due, options).await?;
     let mut audit = audit.ok_or(FailedAudit(end_lsn))?;
     (writer.record_lsn_offset(audit.planner.inventory.get_lsn_offset())).await?;
     let mut merge_after_lsn = previous.listing_lsn.unwrap_or(0).saturating_sub(1);
-    if options.retention.is_enabled() {
+    if is_removal_due {
         let removal = remove_old_objects(
             writer,
             &mut audit,

@@ -80,12 +80,10 @@ pub async fn audit_repository(
     writer: &Writer,
     end_lsn: Lsn,
     previous: &AuditRecord,
+    lists_all_objects: bool,
     options: &BackupOptions,
 ) -> Result<Option<PassedAudit>> {
-    // Retention needs all objects, and bounds their number.
-    let listing_lsn = previous
-        .listing_lsn
-        .filter(|_| !options.retention.is_enabled());
+    let listing_lsn = previous.listing_lsn.filter(|_| !lists_all_objects);
     let excluded_paths = writer.get_excluded_paths();
     let (mut planner, plan) =
         Planner::load_with_end(&writer.repository, &excluded_paths, listing_lsn, end_lsn).await?;

@@ -17,6 +17,10 @@ use crate::pins::find_pinned_lsn;
 use crate::planner::Planner;
 use crate::writer::Writer;
 
+/// A removal lists all objects and reads every kept manifest. So among more checkpoints than this, it
+/// waits until the retention is exceeded by one part in this many.
+const EXCESS_DIVISOR: u32 = 32;
+
 /// The checkpoints to keep. One that either setting keeps stays, and without any setting all do.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Retention {
@@ -27,8 +31,15 @@ pub struct Retention {
 }
 
 impl Retention {
-    pub(crate) fn is_enabled(&self) -> bool {
-        self.checkpoint_count.is_some() || self.time.is_some()
+    /// Returns whether a removal is worth its cost. `ages` are those of all checkpoints, newest first.
+    fn has_enough_surplus(&self, ages: &[Duration]) -> bool {
+        let share = f64::from(EXCESS_DIVISOR) / f64::from(EXCESS_DIVISOR + 1);
+        let remaining_count = ages.len().saturating_sub(1);
+        remaining_count < EXCESS_DIVISOR as usize
+            || self.is_satisfied(
+                (remaining_count as f64 * share) as usize,
+                ages[remaining_count - 1].mul_f64(share),
+            )
     }
 
     /// Returns whether `kept_count` checkpoints suffice, the oldest of which has `age`.
@@ -37,6 +48,22 @@ impl Retention {
             .is_none_or(|count| kept_count >= count.get())
             && self.time.is_none_or(|time| age >= time)
     }
+}
+
+/// Returns whether to call [`remove_old_objects`], judging by the names of the checkpoints.
+pub async fn is_removal_due(writer: &Writer, retention: Retention) -> Result<bool> {
+    if retention.checkpoint_count.is_none() && retention.time.is_none() {
+        return Ok(false);
+    }
+    let checkpoints = writer.list_objects::<CheckpointObject>().await?.objects;
+    let mut ages = Vec::from_iter(checkpoints.iter().map(get_age));
+    ages.sort();
+    Ok(retention.has_enough_surplus(&ages))
+}
+
+fn get_age(checkpoint: &CheckpointObject) -> Duration {
+    let now_us = convert_to_unix_us(SystemTime::now());
+    Duration::from_micros(now_us.saturating_sub(checkpoint.upload_time_us))
 }
 
 /// Removes the complete checkpoints that neither `retention` nor a running restore needs, and the
@@ -134,4 +161,24 @@ async fn find_shared_tables(
         }
     }
     Ok(shared_paths)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_retention_removes_a_thirty_second_of_the_checkpoints_at_a_time() {
+        const HOUR: Duration = Duration::from_secs(3600);
+        let is_due = |hours: u32, checkpoint_count: u32| {
+            let retention = Retention {
+                checkpoint_count: None,
+                time: Some(HOUR * hours),
+            };
+            retention.has_enough_surplus(&Vec::from_iter((0..checkpoint_count).map(|age| HOUR * age)))
+        };
+        assert!(is_due(24, 0) && is_due(24, 25) && is_due(24, 26));
+        let year_counts = [100, 8761, 8761 + 270, 8761 + 280];
+        assert_eq!(year_counts.map(|count| is_due(8760, count)), [false, false, false, true]);
+    }
 }

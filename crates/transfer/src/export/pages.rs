@@ -10,8 +10,10 @@ use waybill_client::{PagedScan, RowPage};
 use super::parallel_scan::ParallelScan;
 use crate::ignore_memory_refusal;
 
-/// The number of pages or row groups that are being formatted, or that wait for the output.
-const QUEUE_CAPACITY: usize = 4;
+/// The number of pages or row groups that are being formatted, or that wait for the output, is
+/// this or twice the number of connections, if their length allows that.
+const MIN_QUEUE_CAPACITY: usize = 4;
+const MAX_QUEUED_BYTES: usize = 64 << 20;
 const PAGE_BYTES: usize = 1 << 20;
 const MAX_PAGE_ROW_COUNT: usize = 4096;
 
@@ -77,7 +79,10 @@ impl PageSource<'_> {
         encode_part: impl Fn(&[RowPage]) -> Result<T> + Send + Sync + 'static,
         write_parts: impl FnOnce(Parts<T>) -> Result<()> + Send + 'static,
     ) -> (Result<u64>, Result<()>) {
-        let (part_sender, parts) = mpsc::channel(QUEUE_CAPACITY);
+        let capacity = (2 * self.pages.connection_count)
+            .min(MAX_QUEUED_BYTES / part_bytes.max(PAGE_BYTES))
+            .max(MIN_QUEUE_CAPACITY);
+        let (part_sender, parts) = mpsc::channel(capacity);
         let writer = spawn_blocking(move || write_parts(Parts(parts)));
         let encode_part = Arc::new(encode_part);
         let fetch = async move {

@@ -33,7 +33,7 @@ pub struct ParallelScan<'a> {
     split_keys: VecDeque<Bytes>,
     /// The limit of the first page of a range.
     page_limit: usize,
-    is_parallel: bool,
+    pub connection_count: usize,
     /// Dropping it aborts the tasks.
     tasks: JoinSet<()>,
 }
@@ -54,7 +54,7 @@ impl<'a> ParallelScan<'a> {
             next_start: Some(Bytes::new()),
             split_keys: VecDeque::new(),
             page_limit: 1,
-            is_parallel: connection_count > 1,
+            connection_count,
             tasks: JoinSet::new(),
         }
     }
@@ -82,7 +82,7 @@ impl<'a> ParallelScan<'a> {
         while let Some(start) = self.next_start.clone()
             && let Some(snapshot) = self.idle_snapshots.pop()
         {
-            if self.split_keys.is_empty() && self.is_parallel {
+            if self.split_keys.is_empty() && self.connection_count > 1 {
                 let keys = snapshot.list_split_keys(self.table, self.prefix.as_bytes(), &start);
                 self.split_keys = keys.await?.into();
             }

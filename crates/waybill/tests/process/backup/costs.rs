@@ -7,6 +7,12 @@ use crate::harness::{Node, Repository, assert_contains, flip_bit, wait_until};
 
 use super::record_state;
 
+/// A node merges its small runs after the checkpoint has returned, and the result is a new file.
+fn take_merged_checkpoint(node: &Node) {
+    node.connect().execute_for_number("DB.CHECKPOINT");
+    node.wait_for_info("store_max_run_count", "1");
+}
+
 /// Archives each of `count` commits in an object of its own, and returns the state after each.
 pub fn archive_small_objects(
     repository: &Repository,
@@ -42,7 +48,7 @@ fn second_backup_of_an_unchanged_database_reads_no_table_and_lists_no_old_log() 
     let primary = Node::create_primary("");
     for prefix in ["a/", "b/", "c/"] {
         primary.connect().put_rows(prefix, 100);
-        primary.connect().execute_for_number("DB.CHECKPOINT");
+        take_merged_checkpoint(&primary);
         primary.connect().put_rows("logged/", 1);
         repository.back_up(&primary, "");
     }
@@ -140,7 +146,7 @@ fn checkpoint_waits_for_the_restart_of_its_source_while_the_log_is_archived() {
     follower.connect().execute_for_number("DB.CHECKPOINT");
     primary.connect().put_rows("b/", 100);
     follower.assert_same_data(&primary);
-    follower.connect().execute_for_number("DB.CHECKPOINT");
+    take_merged_checkpoint(&follower);
     // The primary has the same rows in other files.
     primary.connect().execute_for_number("DB.CHECKPOINT");
     repository.back_up(&follower, "");
