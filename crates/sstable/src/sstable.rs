@@ -1,6 +1,6 @@
 //! Lookups in one open file.
 
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -31,6 +31,8 @@ const PREFETCHED_VALUE_BYTES: usize = 256;
 
 /// The most that [`Sstable::request_scan_blocks`] reads ahead: 32 KiB take little longer than 4.
 const MAX_READ_AHEAD_PAGE_COUNT: u64 = 7;
+/// The most that [`Sstable::read_scan_ahead`] reads ahead: 1 MiB. The cursor continues from there.
+const MAX_LONG_SCAN_PAGE_COUNT: u64 = 256;
 
 /// An open file. Dropping it releases its share of the [`BlockCache`].
 ///
@@ -215,29 +217,50 @@ impl Sstable {
     /// one request. An error recurs when the scan is repeated.
     pub fn request_scan_blocks(
         &self,
-        (lower, upper): (&[u8], Option<&[u8]>),
+        range: (&[u8], Option<&[u8]>),
         reverse: bool,
         entry_count: usize,
         mode: IoMode,
     ) {
-        let find_block = |is_last| self.find_boundary_block((lower, upper), is_last, mode);
-        let (Some(first), Some(last)) = (find_block(false), find_block(true)) else {
-            return;
-        };
+        let limits = (entry_count, MAX_READ_AHEAD_PAGE_COUNT);
+        if let Some(pages) = self.find_scan_pages(range, reverse, limits, mode) {
+            self.reader.request_pages(pages, mode);
+        }
+    }
+
+    /// Precedes the blocking [`Self::seek`] of a long forward scan, and starts reading the blocks that
+    /// hold its first `entry_count` entries. An error recurs in the scan.
+    pub fn read_scan_ahead(&self, range: (&[u8], Option<&[u8]>), entry_count: usize, mode: IoMode) {
+        let limits = (entry_count, MAX_LONG_SCAN_PAGE_COUNT);
+        if let Some(pages) = self.find_scan_pages(range, false, limits, mode) {
+            let _ = (self.reader.descriptor).read_ahead(pages.start, pages.end - pages.start);
+        }
+    }
+
+    /// Estimates the pages of the first `entry_count` entries of a range, unless one block has all.
+    fn find_scan_pages(
+        &self,
+        range: (&[u8], Option<&[u8]>),
+        reverse: bool,
+        (entry_count, max_further_page_count): (usize, u64),
+        mode: IoMode,
+    ) -> Option<Range<u32>> {
+        let find_block = |is_last| self.find_boundary_block(range, is_last, mode);
+        let (first, last) = find_block(false).zip(find_block(true))?;
         if first.first_page >= last.first_page {
-            return;
+            return None;
         }
         let data_page_count = u64::from(self.reader.footer.layout.data_page_count);
         let further_page_count = (entry_count.saturating_sub(1) as u64)
             .saturating_mul(data_page_count)
             .div_ceil(self.get_info().entry_count)
-            .min(MAX_READ_AHEAD_PAGE_COUNT) as u32;
+            .min(max_further_page_count) as u32;
         let (mut first_page, mut end_page) = (first.first_page, last.get_end_page());
         match reverse {
             true => first_page = first_page.max(last.first_page.saturating_sub(further_page_count)),
             false => end_page = end_page.min(first.get_end_page() + further_page_count),
         }
-        self.reader.request_pages(first_page..end_page, mode);
+        Some(first_page..end_page)
     }
 
     /// Follows a move of `cursor` that has failed with `WouldBlock`. Returns whether the index shows

@@ -4,7 +4,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use waybill_prefetch::interleave::run_to_completion;
-use waybill_sstable::{Cursor, ReadError, Sstable};
+use waybill_sstable::{IoMode, Cursor, ReadError, Sstable};
 
 use crate::key::AbbreviatedKey;
 use crate::read::iterator_options::{Access, IteratorOptions};
@@ -102,6 +102,11 @@ impl<'a> RunCursor<'a> {
                     {
                         continue;
                     }
+                    let is_long = prefix.is_none() && options.limit >= MIN_LONG_SCAN_ROW_COUNT;
+                    if is_long && !options.reverse && mode == IoMode::Blocking {
+                        let bounds = options.range.get_bounds();
+                        file.sstable.read_scan_ahead(bounds, options.limit, mode);
+                    }
                     let result = file.sstable.seek(start, options.reverse, mode).await;
                     if let Err(ReadError::WouldBlock) = result {
                         let bounds = options.range.get_bounds();
@@ -113,7 +118,7 @@ impl<'a> RunCursor<'a> {
                         );
                     }
                     let mut cursor = result?;
-                    if prefix.is_none() && options.limit >= MIN_LONG_SCAN_ROW_COUNT {
+                    if is_long {
                         cursor.set_long_scan();
                     }
                     cursor
