@@ -175,10 +175,14 @@ mod tests {
                 checkpoint_count: None,
                 time: Some(HOUR * hours),
             };
-            retention.has_enough_surplus(&Vec::from_iter((0..checkpoint_count).map(|age| HOUR * age)))
+            retention
+                .has_enough_surplus(&Vec::from_iter((0..checkpoint_count).map(|age| HOUR * age)))
         };
         assert!(is_due(24, 0) && is_due(24, 25) && is_due(24, 26));
         let year_counts = [100, 8761, 8761 + 270, 8761 + 280];
-        assert_eq!(year_counts.map(|count| is_due(8760, count)), [false, false, false, true]);
+        assert_eq!(
+            year_counts.map(|count| is_due(8760, count)),
+            [false, false, false, true]
+        );
     }
 }

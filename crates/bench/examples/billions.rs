@@ -35,17 +35,20 @@ struct Arguments {
 
 /// Returns the keys and details of the events of the shipment with `index`, oldest first.
 fn list_events(index: u64) -> impl Iterator<Item = ([u8; 35], [u8; 15])> {
-    let mut key = EventId((index / SHIPMENTS_PER_IMPORT) << 8).get_key(&TrackingNumber::from_index(index));
+    let mut key =
+        EventId((index / SHIPMENTS_PER_IMPORT) << 8).get_key(&TrackingNumber::from_index(index));
     (0..EVENT_COUNT).map(move |event_index| {
         let mut detail = *b"scan at depot 0";
         detail[14] += ((index + event_index) % 3) as u8;
-        key[33..].copy_from_slice(&[event_index / 10, event_index % 10].map(|digit| b'0' + digit as u8));
+        key[33..]
+            .copy_from_slice(&[event_index / 10, event_index % 10].map(|digit| b'0' + digit as u8));
         (key, detail)
     })
 }
 
 async fn import_shipments(client: &Client, indexes: Range<u64>) -> Result<()> {
-    let mut shipments = Vec::from_iter(indexes.map(|index| (TrackingNumber::from_index(index).0, index)));
+    let mut shipments =
+        Vec::from_iter(indexes.map(|index| (TrackingNumber::from_index(index).0, index)));
     shipments.sort_unstable();
     let (mut import, mut rows) = (client.begin_import().await?, Transaction::new());
     for (key, index) in shipments {
@@ -74,7 +77,10 @@ async fn check_shipment(client: &Client, index: u64) -> Result<()> {
     let Some(row) = row else {
         anyhow::bail!("shipment {index} is missing");
     };
-    ensure!(row.get::<String>("parties")? == PARTIES, "shipment {index} has wrong parties");
+    ensure!(
+        row.get::<String>("parties")? == PARTIES,
+        "shipment {index} has wrong parties"
+    );
     let scan_count: u64 = row.get("scan_count")?;
     let scan = Scan::new("events", 10_000).with_prefix(shipment.get_event_prefix());
     let events: Vec<Row> = client.scan(&scan).await?;

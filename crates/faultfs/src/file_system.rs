@@ -155,6 +155,11 @@ impl FaultFileSystem {
         self.instance.state.lock().injected_failure_count
     }
 
+    /// Returns the total length for which [`waybill_vfs::Advice::WillNeed`] was given.
+    pub fn get_read_ahead_bytes(&self) -> u64 {
+        self.instance.state.lock().read_ahead_bytes
+    }
+
     /// Adds `delay` to each selected file or directory sync.
     pub fn delay_syncs(&self, path_pattern: &str, delay: Duration) {
         let pattern = PathPattern::new(path_pattern);

@@ -198,6 +198,13 @@ impl File for FaultFile {
         Ok(self.read_at(buffer, offset)? == buffer.len())
     }
 
+    fn advise(&self, advice: waybill_vfs::Advice, _: u64, length: u64) -> io::Result<()> {
+        if matches!(advice, waybill_vfs::Advice::WillNeed) {
+            self.instance.state.lock().read_ahead_bytes += length;
+        }
+        Ok(())
+    }
+
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.check_writable()?;
         self.check_alignment(bytes, offset)?;

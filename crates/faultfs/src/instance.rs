@@ -36,6 +36,7 @@ pub struct State {
     pub step_count: u64,
     pub first_failing_step: u64,
     pub injected_failure_count: u64,
+    pub read_ahead_bytes: u64,
     pub faults: Vec<Fault>,
     /// The file and the offset of each block whose reads fail.
     pub unreadable_blocks: Vec<(InodeId, u64)>,
@@ -62,6 +63,7 @@ impl Instance {
             step_count: 0,
             first_failing_step: u64::MAX,
             injected_failure_count: 0,
+            read_ahead_bytes: 0,
             faults: Vec::new(),
             unreadable_blocks: Vec::new(),
             delays: Vec::new(),

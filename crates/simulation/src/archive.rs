@@ -31,14 +31,23 @@ impl Archive {
     /// Copies the next committed frames of `database`, and chooses the fate of the next reader.
     pub fn run_step(&self, world: &mut World, database: &Database) {
         let state = &mut *self.0.lock();
-        state.batch_limit = if world.choose_one_in(4) { world.choose_size(0..16) as usize } else { usize::MAX };
+        state.batch_limit = if world.choose_one_in(4) {
+            world.choose_size(0..16) as usize
+        } else {
+            usize::MAX
+        };
         state.fails = state.batch_limit < usize::MAX && world.random.random();
         let reader_count = std::mem::take(&mut state.reader_count);
-        world.report.counters.add("catch-ups from the archive", reader_count);
+        world
+            .report
+            .counters
+            .add("catch-ups from the archive", reader_count);
 
         let (log, model) = (database.get_log(), &world.model);
         let end = state.batches.last().map(FrameBatch::get_last);
-        let start_lsn = end.map_or(0, |end: LogPosition| end.lsn).max(log.get_start_position().lsn);
+        let start_lsn = end
+            .map_or(0, |end: LogPosition| end.lsn)
+            .max(log.get_start_position().lsn);
         // The node's own steps report the errors of its disk.
         let Ok(Some(mut cursor)) = log.open_cursor(start_lsn) else {
             return;
@@ -56,7 +65,8 @@ impl Archive {
 impl LogArchive for Archive {
     fn start_reading(&self, _: DatabaseId, after_lsn: Lsn, _: &str) -> ArchivedFrames {
         let (state, (sender, receiver)) = (&mut *self.0.lock(), mpsc::channel());
-        let first_index = (state.batches).partition_point(|batch| batch.get_last().lsn <= after_lsn);
+        let first_index =
+            (state.batches).partition_point(|batch| batch.get_last().lsn <= after_lsn);
         let batches = state.batches[first_index..].iter().take(state.batch_limit);
         state.reader_count += u64::from(batches.len() > 0);
         // The follower must notice a gap by itself.

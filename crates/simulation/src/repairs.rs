@@ -53,20 +53,28 @@ struct RepairPeer {
 
 impl Repairs {
     /// Runs one step of the repair of node `index`, if that has damage.
-    pub fn run_step(&mut self, world: &mut World, machines: &mut [Machine], index: NodeIndex) -> Result {
+    pub fn run_step(
+        &mut self,
+        world: &mut World,
+        machines: &mut [Machine],
+        index: NodeIndex,
+    ) -> Result {
         let machine = &machines[index];
         if world.get_time() < machine.suspended_until {
             return Ok(());
         }
         let process = machine.get_node().map(Arc::as_ptr);
-        let attempt = (self.attempts.remove(&index)).filter(|it| Some(it.process.as_ptr()) == process);
+        let attempt =
+            (self.attempts.remove(&index)).filter(|it| Some(it.process.as_ptr()) == process);
         let has_damage = (machine.get_database())
             .is_some_and(|database| database.get_repair_statistics().damaged_file_count > 0);
         // The server pauses between attempts, each of which costs a checkpoint.
         if attempt.is_none() && !(has_damage && world.choose_one_in(16)) {
             return Ok(());
         }
-        let is_waiting = attempt.as_ref().is_some_and(|it| world.get_time() < it.busy_until);
+        let is_waiting = attempt
+            .as_ref()
+            .is_some_and(|it| world.get_time() < it.busy_until);
         if self.injects_faults && world.choose_one_in(if is_waiting { 200 } else { 12 }) {
             let peer = attempt.as_ref().and_then(|attempt| attempt.peers.front());
             let target = (peer.filter(|_| world.choose_one_in(3))).map_or(index, |peer| peer.index);
@@ -80,11 +88,19 @@ impl Repairs {
             Some(attempt) => attempt.advance(world, machines, index, self.injects_faults),
         };
         match result {
-            Ok(attempt) => self.attempts.extend(attempt.map(|attempt| (index, attempt))),
+            Ok(attempt) => self
+                .attempts
+                .extend(attempt.map(|attempt| (index, attempt))),
             Err(StepFailure::Read(ReadFailure::Violation(violation))) => return Err(violation),
-            Err(StepFailure::Read(ReadFailure::Storage(error)) | StepFailure::Repair(RepairError::Storage(error))) => {
+            Err(
+                StepFailure::Read(ReadFailure::Storage(error))
+                | StepFailure::Repair(RepairError::Storage(error)),
+            ) => {
                 machines[index].check_error(world, &error)?;
-                world.record_event("repairs failed by their own disk", format_args!("node {index}"));
+                world.record_event(
+                    "repairs failed by their own disk",
+                    format_args!("node {index}"),
+                );
             }
             Err(StepFailure::Repair(error)) => {
                 world.record_event("repairs given up", format_args!("node {index}: {error}"));
@@ -115,8 +131,9 @@ impl Attempt {
         };
         let others = machines.iter().filter(|machine| machine.index != index);
         let mut sources = Vec::from_iter(
-            (others.filter(|_| repair.needs_peer()))
-                .filter_map(|machine| Some((machine.index, machine.get_node()?.get_readable().ok()?))),
+            (others.filter(|_| repair.needs_peer())).filter_map(|machine| {
+                Some((machine.index, machine.get_node()?.get_readable().ok()?))
+            }),
         );
         if repair.needs_peer() && sources.is_empty() {
             return Ok(None);
@@ -136,7 +153,10 @@ impl Attempt {
         let peers = peers.collect();
         repair.request_lsn(repair.needs_peer().then_some(lsn))?;
         let names = repair.get_file_names();
-        world.record_event("repairs started", format_args!("node {index}, {names} at LSN {lsn}"));
+        world.record_event(
+            "repairs started",
+            format_args!("node {index}, {names} at LSN {lsn}"),
+        );
         Ok(Some(Self {
             process: Arc::downgrade(node),
             database,
@@ -150,8 +170,15 @@ impl Attempt {
         }))
     }
 
-    fn advance(mut self, world: &mut World, machines: &[Machine], index: NodeIndex, injects_faults: bool) -> StepResult {
-        let is_current = (machines[index].get_database()).is_some_and(|it| Arc::ptr_eq(&it, &self.database));
+    fn advance(
+        mut self,
+        world: &mut World,
+        machines: &[Machine],
+        index: NodeIndex,
+        injects_faults: bool,
+    ) -> StepResult {
+        let is_current =
+            (machines[index].get_database()).is_some_and(|it| Arc::ptr_eq(&it, &self.database));
         let is_timely = world.get_time() < self.deadline;
         if !self.is_ready {
             self.is_ready = self.repair.poll_readiness()?;
@@ -175,7 +202,10 @@ impl Attempt {
             return Ok(None);
         };
         if self.failure_count >= self.peers.len() {
-            world.record_event("repairs that no peer completes", format_args!("node {index}"));
+            world.record_event(
+                "repairs that no peer completes",
+                format_args!("node {index}"),
+            );
             return Ok(None);
         }
         let peer = &mut self.peers[0];
@@ -186,7 +216,10 @@ impl Attempt {
         match self.exchange_messages(world, machines, &request, injects_faults)? {
             None => self.failure_count = 0,
             Some(name) => {
-                world.record_event(name, format_args!("node {index}, peer {}", self.peers[0].index));
+                world.record_event(
+                    name,
+                    format_args!("node {index}, peer {}", self.peers[0].index),
+                );
                 self.failure_count += 1;
                 self.peers.rotate_left(1);
             }
@@ -205,19 +238,25 @@ impl Attempt {
         let peer = &self.peers[0];
         let machine = &machines[peer.index];
         let database = (machine.get_database()).filter(|database| {
-            Arc::as_ptr(database) == peer.database.as_ptr() && world.get_time() >= machine.suspended_until
+            Arc::as_ptr(database) == peer.database.as_ptr()
+                && world.get_time() >= machine.suspended_until
         });
         let Some((database, view)) = database.zip(peer.view.as_ref()) else {
             return Ok(Some("repair peers that are absent"));
         };
         let answer = || -> Result<_, RepairError> {
             let position = database.get_log().find_position(self.lsn)?;
-            Ok((position.ok_or(RepairError::MissedLsn)?, answer_repair_request(view, request)?))
+            Ok((
+                position.ok_or(RepairError::MissedLsn)?,
+                answer_repair_request(view, request)?,
+            ))
         };
         let (position, mut reply) = match answer() {
             Ok(answer) => answer,
             Err(RepairError::Storage(error)) => {
-                machine.check_error(world, &error).map_err(ReadFailure::from)?;
+                machine
+                    .check_error(world, &error)
+                    .map_err(ReadFailure::from)?;
                 return Ok(Some(match error.is_corruption() {
                     true => "repair peers that are damaged",
                     false => "repair peers that fail",
@@ -232,10 +271,16 @@ impl Attempt {
         }
         let error = match (self.repair.accept_reply(position, &reply), is_damaged) {
             (Ok(()), false) => return Ok(None),
-            (Err(RepairError::InvalidMessage(_)), true) => return Ok(Some("repair replies that are damaged")),
+            (Err(RepairError::InvalidMessage(_)), true) => {
+                return Ok(Some("repair replies that are damaged"));
+            }
             (Err(error @ RepairError::Storage(_)), _) => return Err(error.into()),
             (Ok(()), true) => violation!(DamageDetected, "a repair has accepted a damaged reply"),
-            (Err(error), _) => violation!(NoFalseError, "a repair refuses the reply of node {}: {error}", peer.index),
+            (Err(error), _) => violation!(
+                NoFalseError,
+                "a repair refuses the reply of node {}: {error}",
+                peer.index
+            ),
         };
         Err(ReadFailure::from(error).into())
     }

@@ -192,7 +192,8 @@ impl Settings {
     /// Derives the settings of a run in which the log is soon truncated, and a backup has most of it.
     /// Half of them have failover.
     pub fn from_seed_with_archive(seed: u64) -> Self {
-        let mut settings = [Self::from_seed, Self::from_seed_with_failover][seed as usize % 2](seed);
+        let mut settings =
+            [Self::from_seed, Self::from_seed_with_failover][seed as usize % 2](seed);
         settings.has_archive = true;
         settings.database.log_retention_bytes = 1 << 10;
         settings

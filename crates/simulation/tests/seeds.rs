@@ -229,6 +229,29 @@ fn re_seeds_on_small_disks_violate_no_check() {
 }
 
 #[test]
+fn repairs_of_table_files_violate_no_check() {
+    let expected_events = [
+        "repair peers that are absent",
+        "repair peers that are damaged",
+        "repair replies that are damaged",
+        "repairs failed by their own disk",
+        "repairs from a peer",
+        "repairs without a peer",
+    ];
+    check_seeds(
+        0..30,
+        Settings::from_seed_with_table_damage,
+        &expected_events,
+    );
+}
+
+#[test]
+fn catching_up_from_the_archive_violates_no_check() {
+    let expected_events = ["catch-ups from the archive", "seeds started"];
+    check_seeds(0..30, Settings::from_seed_with_archive, &expected_events);
+}
+
+#[test]
 fn each_sync_follower_count_violates_no_check() {
     let create_settings = |seed: u64| {
         let count = [None, Some(0), Some(2)][seed as usize / 3 % 3];

@@ -37,20 +37,28 @@ impl FaultInjector {
     /// permanent primary unless the log is retained.
     pub fn run_with_table_damage(&mut self, cluster: &mut Cluster) -> Result {
         let world = &mut cluster.world;
-        let failover_faults = FAILOVER_FAULTS.iter().filter(|_| world.settings.has_failover);
+        let failover_faults = FAILOVER_FAULTS
+            .iter()
+            .filter(|_| world.settings.has_failover);
         let faults = Vec::from_iter(FAULTS.iter().chain(failover_faults));
-        self.faults = Vec::from_iter(faults.iter().map(|&&fault| (fault, world.choose_size(1..32))));
+        self.faults = Vec::from_iter(
+            faults
+                .iter()
+                .map(|&&fault| (fault, world.choose_size(1..32))),
+        );
         let retains_log = world.settings.database.log_retention_bytes == u64::MAX;
         let node_count = cluster.machines.len();
         for _ in 0..ROUND_COUNT {
             cluster.check_liveness()?;
             cluster.repairs.injects_faults = true;
-            let intact_index = cluster.world.random.random_range(0..node_count) * usize::from(retains_log);
+            let intact_index =
+                cluster.world.random.random_range(0..node_count) * usize::from(retains_log);
             let mut damaged_files = Vec::new();
             for _ in 0..cluster.world.random.random_range(1..6) {
                 for _ in 0..cluster.world.choose_size(1..8) {
                     let offset = cluster.world.random.random_range(1..node_count);
-                    damaged_files.extend(cluster.damage_table_file((intact_index + offset) % node_count));
+                    damaged_files
+                        .extend(cluster.damage_table_file((intact_index + offset) % node_count));
                 }
                 self.run_until_fault(cluster)?;
             }
@@ -64,15 +72,21 @@ impl Cluster {
     /// Spares the files of range tombstones, without which a node does not start.
     fn damage_table_file(&mut self, index: NodeIndex) -> Option<(NodeIndex, String)> {
         let (world, machine) = (&mut self.world, &self.machines[index]);
-        let (directory, (_, checkpoint)) = (get_store_directory(), read_stored_checkpoint(machine)?);
-        let manifest = Manifest::decode(&checkpoint.encode(), &directory).expect("it was just encoded");
+        let (directory, (_, checkpoint)) =
+            (get_store_directory(), read_stored_checkpoint(machine)?);
+        let manifest =
+            Manifest::decode(&checkpoint.encode(), &directory).expect("it was just encoded");
         let runs = manifest.tables.values().flat_map(|table| &table.runs);
         let record = runs.flat_map(|run| &run.files).choose(&mut world.random)?;
-        let file = (checkpoint.get_files().into_iter()).find(|file| file.checksum == record.info.checksum)?;
+        let file = (checkpoint.get_files().into_iter())
+            .find(|file| file.checksum == record.info.checksum)?;
         let bit_index = world.random.random_range(0..8 * file.length);
         machine.disk.flip_bit(directory.join(&file.name), bit_index);
         world.has_stored_damage = true;
-        world.record_event("table files damaged", format_args!("node {index}, bit {bit_index} of {}", file.name));
+        world.record_event(
+            "table files damaged",
+            format_args!("node {index}, bit {bit_index} of {}", file.name),
+        );
         Some((index, file.name))
     }
 
@@ -84,7 +98,9 @@ impl Cluster {
         self.machines.iter_mut().for_each(Machine::clear_faults);
         let find_damage = |machine: &Machine| {
             let index = machine.index;
-            let Some((database, (disk, checkpoint))) = (machine.get_database()).zip(read_stored_checkpoint(machine)) else {
+            let Some((database, (disk, checkpoint))) =
+                (machine.get_database()).zip(read_stored_checkpoint(machine))
+            else {
                 return Some(format!("node {index} has no database"));
             };
             if let Some(error) = database.get_corruption() {
@@ -92,7 +108,9 @@ impl Cluster {
             }
             let names = checkpoint.get_files().into_iter().map(|file| file.name);
             let error = (names.filter(|name| damaged_files.contains(&(index, name.clone()))))
-                .find_map(|name| verify_checkpoint_file(&disk, &get_store_directory(), &checkpoint, &name).err())?;
+                .find_map(|name| {
+                    verify_checkpoint_file(&disk, &get_store_directory(), &checkpoint, &name).err()
+                })?;
             Some(format!("node {index} has not found {error}"))
         };
         let mut damage = None;

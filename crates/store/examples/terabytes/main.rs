@@ -48,9 +48,19 @@ fn write_templates(file_system: &SharedFileSystem, arguments: &Arguments) -> Res
     let (directory, schema) = (&arguments.directory, Arc::new(()));
     let checkpoint = read_checkpoint(file_system, directory)?;
     let (lsn, metadata) = (checkpoint.lsn, checkpoint.metadata.clone());
-    assert!(arguments.run_count <= lsn, "--run-count exceeds the LSN {lsn}");
+    assert!(
+        arguments.run_count <= lsn,
+        "--run-count exceeds the LSN {lsn}"
+    );
     let options = StoreOptions::with_memory_limit(4 << 30);
-    let (store, mut writer) = Store::open(file_system, directory, checkpoint, schema.clone(), &Concatenation, options)?;
+    let (store, mut writer) = Store::open(
+        file_system,
+        directory,
+        checkpoint,
+        schema.clone(),
+        &Concatenation,
+        options,
+    )?;
     let row_count = FILE_BYTES.div_ceil(MAX_VALUE_BYTES as u64);
     let zeros = encode_row(&vec![0; FILE_BYTES.div_ceil(row_count) as usize])?;
     for version in 1..=arguments.run_count {
@@ -68,7 +78,10 @@ fn write_templates(file_system: &SharedFileSystem, arguments: &Arguments) -> Res
         (writer.prepare_checkpoint(lsn, &schema, metadata.clone())).publish();
         while store.run_flush()? {}
     }
-    Ok(Manifest::decode(&store.get_checkpoint().encode(), directory)?)
+    Ok(Manifest::decode(
+        &store.get_checkpoint().encode(),
+        directory,
+    )?)
 }
 
 fn main() -> Result {
@@ -84,10 +97,18 @@ fn main() -> Result {
             let number = manifest.next_number;
             manifest.next_number += 1;
             let info = template.write_copy(&get_path(number), index)?;
-            run.files.push(Arc::new(FileRecord { number, info, ..*original }));
+            run.files.push(Arc::new(FileRecord {
+                number,
+                info,
+                ..*original
+            }));
         }
         std::fs::remove_file(get_path(original.number))?;
     }
     let checkpoint = Checkpoint::decode(&manifest.encode())?;
-    Ok(install_checkpoint(&file_system, &arguments.directory, &checkpoint)?)
+    Ok(install_checkpoint(
+        &file_system,
+        &arguments.directory,
+        &checkpoint,
+    )?)
 }

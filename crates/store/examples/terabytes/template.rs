@@ -36,7 +36,9 @@ pub struct Template {
 fn find_index_offsets(bytes: &[u8]) -> Vec<usize> {
     let pattern = format!("{PLACEHOLDER}/");
     let matches = bytes.windows(pattern.len()).enumerate();
-    Vec::from_iter(matches.filter_map(|(offset, text)| (text == pattern.as_bytes()).then_some(offset)))
+    Vec::from_iter(
+        matches.filter_map(|(offset, text)| (text == pattern.as_bytes()).then_some(offset)),
+    )
 }
 
 fn write_digits(bytes: &mut [u8], offsets: &[usize], digits: &str) {
@@ -49,7 +51,8 @@ impl Template {
     pub fn read(path: &Path, info: SstableInfo) -> Result<Self> {
         let mut file_bytes = std::fs::read(path)?;
         let footer_offset = footer::get_footer_range(info.length).start;
-        let layout = Footer::decode(&file_bytes[footer_offset as usize..], path, footer_offset)?.layout;
+        let layout =
+            Footer::decode(&file_bytes[footer_offset as usize..], path, footer_offset)?.layout;
         let (mut pages, mut first_page) = (Vec::new(), 0);
         while first_page < layout.page_count {
             let bytes = &mut file_bytes[first_page as usize * PAGE_BYTES..];
@@ -80,7 +83,11 @@ impl Template {
             });
             first_page += page_count;
         }
-        Ok(Self { info, layout, pages })
+        Ok(Self {
+            info,
+            layout,
+            pages,
+        })
     }
 
     pub fn write_copy(&self, path: &Path, index: u64) -> Result<SstableInfo> {

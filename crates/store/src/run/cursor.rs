@@ -4,7 +4,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use waybill_prefetch::interleave::run_to_completion;
-use waybill_sstable::{IoMode, Cursor, ReadError, Sstable};
+use waybill_sstable::{Cursor, IoMode, ReadError, Sstable};
 
 use crate::key::AbbreviatedKey;
 use crate::read::iterator_options::{Access, IteratorOptions};

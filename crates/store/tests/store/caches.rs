@@ -213,6 +213,32 @@ fn entry_that_is_only_written_is_removed() {
 }
 
 #[test]
+fn long_scan_reads_ahead_from_its_first_block_as_far_as_its_range() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    write_events(&mut fixture, 0..PREFIX_COUNT);
+    fixture.complete_checkpoint();
+    let scan = ScanOptions {
+        lower: b"00300",
+        upper: Some(b"00700"),
+        is_reverse: false,
+        limit: 4096,
+    };
+    let view = fixture.store.get_view();
+    // This loads the index.
+    scan_rows(&view, TABLE, scan, IoMode::Blocking).unwrap();
+    let initial_bytes = fixture.file_system.get_read_ahead_bytes();
+    assert_eq!(
+        scan_rows(&view, TABLE, scan, IoMode::Blocking)
+            .unwrap()
+            .len(),
+        800
+    );
+    let read_ahead_bytes = fixture.file_system.get_read_ahead_bytes() - initial_bytes;
+    let percent = 100 * read_ahead_bytes / fixture.store.get_statistics().file_bytes;
+    assert!((25..60).contains(&percent), "{percent}");
+}
+
+#[test]
 fn warm_up_loads_the_filters() {
     let fixture = create_cold_store();
     let fixture = fixture.reopen(fixture.file_system.simulate_kill()).unwrap();
