@@ -12,7 +12,8 @@ use waybill_vfs::SharedFileSystem;
 use super::{FaultInjector, InjectFault};
 use crate::node::Machine;
 use crate::settings::DATA_DIRECTORY;
-use crate::{Cluster, NodeIndex, Result, Violation};
+use crate::violation::violation;
+use crate::{Check, Cluster, NodeIndex, Result};
 
 const ROUND_COUNT: usize = 4;
 
@@ -118,9 +119,11 @@ impl Cluster {
             damage = cluster.machines.iter().find_map(find_damage);
             damage.is_none()
         });
-        result.map_err(|violation| Violation {
-            detail: format!("{}; {}", damage.unwrap_or_default(), violation.detail),
-            ..violation
+        result.map_err(|violation| match damage {
+            Some(damage) if violation.check == Check::Progress => {
+                violation!(Progress, "{damage}; {}", violation.detail)
+            }
+            _ => violation,
         })
     }
 }

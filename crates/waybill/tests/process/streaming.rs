@@ -114,8 +114,14 @@ fn frozen_follower_shows_as_stalled_costs_bounded_resources_and_recovers() {
     primary.wait_for_info("follower0", "state=stalled");
 
     // More than the memory limit. No commit can wait for the follower, which stays frozen.
+    let mut lsns = Vec::new();
     for _ in 0..300 {
-        client.put_rows("a", 1000);
+        lsns.push(client.put_rows("a", 1000));
+        // The reserve file grows with the unflushed log, which a starved flush must not decide.
+        let flushed_lsn = lsns.iter().nth_back(19).map_or(0, |lsn| *lsn);
+        wait_until("at most 20 commits are unflushed", || {
+            client.get_info_number("checkpoint_lsn") >= flushed_lsn
+        });
     }
 
     assert!(
@@ -127,7 +133,7 @@ fn frozen_follower_shows_as_stalled_costs_bounded_resources_and_recovers() {
         // The reserve file holds no log. It keeps the size of the largest flush.
         let reserve_path = primary.disk.get_data_directory().join("wal/reserve");
         let reserve_bytes = std::fs::metadata(reserve_path).unwrap().len();
-        // 8 MiB, and memtables of at most 3/8 of the memory limit.
+        // 8 MiB, and three times the unflushed log, rounded up to a power of two.
         assert!(reserve_bytes <= (8 + 96) << 20, "{reserve_bytes}");
         let limit_bytes = (64 << 20) + reserve_bytes;
         primary.disk.get_used_bytes("wal") + primary.disk.get_used_bytes("wal/spare") < limit_bytes
@@ -184,12 +190,15 @@ fn lagging_follower_logs_that_it_waits_for_its_log() {
     (follower.disk.get_file_system()).delay_syncs(".wal", Duration::from_secs(1));
     let (mut client, mut observer) = (primary.connect(), follower.connect());
     let commit = format!("COMMIT - PUT t a 1 s {}", generate_filler("a", 30_000));
-    let mut lsn = 0;
+    let (mut lsn, mut round_start_lsn) = (0, 0);
     wait_until("both nodes name the cause", || {
-        // More than the follower's memory and both sockets take.
-        while lsn < observer.get_info_number("applied_lsn") + 4000 {
+        // More than the follower's memory and both sockets take. A slow client may never get that
+        // far ahead, so it checks the logs after 500 commits.
+        let end_lsn = observer.get_info_number("applied_lsn") + 4000;
+        while lsn < end_lsn.min(round_start_lsn + 500) {
             lsn = client.execute_for_number(&commit);
         }
+        round_start_lsn = lsn;
         let log = follower.read_stderr();
         let mut shares = (log.split("for writes of its log for ").skip(1))
             .map(|rest| rest.split('%').next().unwrap().parse::<u32>().unwrap());
