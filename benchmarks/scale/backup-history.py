@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Measures a continuous backup whose S3 bucket holds a long history.
 
-The bucket is a mock in this process. Beside the real objects, it lists one old log object per second
-and one old checkpoint per hour, and answers each listing after 100 ms. No command reads their contents.
+The bucket is a mock in this process, which answers each listing after 100 ms. Beside the real
+objects, it lists one old log object per second and one old checkpoint per hour, without contents.
 """
 
 import argparse
@@ -71,7 +71,9 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         if key := self.get_key():
-            return self.send_body(BUCKET.objects.get(key, b""), 200 if key in BUCKET.objects else 404)
+            return self.send_body(
+                BUCKET.objects.get(key, b""), 200 if key in BUCKET.objects else 404
+            )
         query = dict(parse_qsl(urlsplit(self.path).query))
         after = query.get("continuation-token") or query.get("start-after", "")
         page = list(islice(BUCKET.list_objects(query.get("prefix", ""), after), PAGE_KEY_COUNT))

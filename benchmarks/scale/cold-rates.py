@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Compares a cold `verify`, export and restore with the sequential rates of the disk.
 
-Rates are in MB of table files per second. The export goes to a pipe, so that only the node uses the
-disk. The repository is in --repository-parent, which stands for a link that is faster than the disk.
+Rates are in MB of table files per second. The export is discarded, so only the node uses the disk.
+The repository is in --repository-parent, which stands for a link that is faster than the disk.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""Runs nodes and subcommands on this machine. WAYBILL names the binary. Needs `pip install redis`."""
+"""Runs local nodes and subcommands. WAYBILL names the binary. Needs `pip install redis`."""
 
 import json
 import os

@@ -50,7 +50,9 @@ class Cluster:
         with self.run_load(1):
             pass
 
-    def run_load(self, duration_s: int, damaged_path: Path | None = None) -> AbstractContextManager[Record]:
+    def run_load(
+        self, duration_s: int, damaged_path: Path | None = None
+    ) -> AbstractContextManager[Record]:
         rate = self.arguments.commit_rate
         options = f"--shipments {self.arguments.shipments} --duration {duration_s} --no-discovery"
         options += f" --commit-rate {rate} --read-rate {2 * rate} --import-interval 0 --warm-up 0"
