@@ -20,6 +20,7 @@ run_checker large-log
 run_checker lagging-follower
 run_checker lagging-follower --sync-followers 0
 run_checker table-damage
+run_checker archive-catch-up
 run_checker failover
 run_checker failover --indexes
 password=$(od -An -N16 -tx1 /dev/urandom | tr -d ' ')

@@ -50,6 +50,8 @@ enum Command {
     LaggingFollower(RunArguments),
     /// Flips bits in the table files of running nodes, and crashes them and their peers during the repairs.
     TableDamage(RunArguments),
+    /// Lets a follower fall behind the retained log, by power losses and a partition, and catch up from a backup.
+    ArchiveCatchUp(RunArguments),
     /// Destroys, pauses, partitions and replaces the primary of a cluster with four followers.
     Failover {
         #[command(flatten)]
@@ -104,6 +106,7 @@ fn main() -> Result<()> {
         ),
         Command::ChainCrash(arguments) => scenarios::chain_crash::run_scenario(&arguments),
         Command::TableDamage(arguments) => scenarios::table_damage::run_scenario(&arguments),
+        Command::ArchiveCatchUp(arguments) => scenarios::archive_catch_up::run_scenario(&arguments),
         Command::LargeLog(arguments) => scenarios::large_log::run_scenario(&arguments),
         Command::LaggingFollower(arguments) => {
             scenarios::lagging_follower::run_scenario(&arguments)

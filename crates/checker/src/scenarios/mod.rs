@@ -1,5 +1,6 @@
 //! The tests that run a local cluster: random faults, failovers, and three failures that appear only at load.
 
+pub mod archive_catch_up;
 pub mod chain_crash;
 pub mod failover;
 pub mod lagging_follower;
