@@ -135,8 +135,8 @@ def interrupt_copy(process: subprocess.Popen[bytes], directory: Path, total_byte
 
 def read_missing_bytes(log: str) -> tuple[int, int]:
     """Returns the total and the missing bytes of the last copy in `log`."""
-    total, missing = re.findall(r"total_bytes=(\d+) missing_bytes=(\d+)", log)[-1]
-    return int(total), int(missing)
+    total, kind, part = re.findall(r"total_bytes=(\d+) (missing|reused)_bytes=(\d+)", log)[-1]
+    return int(total), int(part) if kind == "missing" else int(total) - int(part)
 
 
 def print_resumption(step: str, first_bytes: int, log: str, **figures: object) -> None:

@@ -21,13 +21,15 @@ use crate::run::RunArguments;
 
 /// It has the default retention, so the backup has no gap.
 const SOURCE_INDEX: usize = 1;
+/// The time covers the interval and the lag of the backup.
+const RETENTION_ARGUMENTS: [&str; 2] = ["--log-retention=1MiB", "--log-retention-time=8s"];
 const CRASH_COUNT: usize = 4;
 
 pub fn run_scenario(arguments: &RunArguments) -> Result<()> {
     let mut random = SmallRng::seed_from_u64(arguments.load.seed);
     arguments.with_cluster(FOLLOWER_COUNT, Topology::Star, &[], |cluster, directory| {
         let repository = format!("--repository={}", directory.join("repository").display());
-        (cluster.nodes[PRIMARY].lock().arguments).push("--log-retention=1MiB".to_owned());
+        (cluster.nodes[PRIMARY].lock().arguments).extend(RETENTION_ARGUMENTS.map(str::to_owned));
         (cluster.nodes[FOLLOWER_COUNT].lock().arguments)
             .extend([repository.clone(), "--no-vote".to_owned()]);
         let inject_faults = |recorder: &Recorder| {

@@ -11,6 +11,7 @@ use waybill_wal::Lsn;
 
 use super::RepairError;
 use super::messages::{Part, PartHasher, Reply, Request, Row};
+use super::strict_merger::StrictMerger;
 use crate::Catalog;
 use crate::commit_ids::{has_local_expiry, scan_common_rows};
 
@@ -91,7 +92,7 @@ impl Comparison {
     ) -> Result<Vec<Request>, RepairError> {
         let (mut hashes, mut hasher) = (Vec::new(), PartHasher::default());
         let keys = &request.start[..]..&parts[parts.len() - 1].end[..];
-        let scanner = self.repair.get_scanner();
+        let scanner = self.repair.get_scanner_with_operator(&StrictMerger);
         scan_common_rows(&scanner, request.table, keys, |key, version, value| {
             while *key >= *parts[hashes.len()].end {
                 hashes.push(hasher.finish_part(Vec::new()).hash);
@@ -155,7 +156,7 @@ impl Comparison {
     ) -> Result<(), RepairError> {
         let (mut rows, mut corrections) = (rows.into_iter().peekable(), Vec::new());
         let restore_row = |row: Row| (row.key, row.version, Some(row.value));
-        let scanner = self.repair.get_scanner();
+        let scanner = self.repair.get_scanner_with_operator(&StrictMerger);
         scan_common_rows(
             &scanner,
             request.table,

@@ -11,6 +11,7 @@ mod comparison;
 mod history;
 mod messages;
 mod source;
+mod strict_merger;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

@@ -190,12 +190,6 @@ impl Seed {
             remove_unusable_files(&node, progress)?;
             return Err(error);
         }
-        tracing::info!(
-            lsn = checkpoint.lsn,
-            total_bytes = progress.total_bytes,
-            missing_bytes = progress.total_bytes - progress.copied_bytes,
-            "copying a checkpoint"
-        );
         let database = node.get_database();
         Ok(Self {
             served_lsn,

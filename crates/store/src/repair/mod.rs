@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use waybill_entry::EntryValue;
+use waybill_entry::{EntryValue, MergeOperator};
 use waybill_sstable::Losses;
 
 use crate::layer::Layer;
@@ -235,11 +235,16 @@ fn substitute_file(runs: &mut [Arc<Run>], salvaged: &SalvagedFile) {
 impl<S> Repair<S> {
     /// Returns the rows at the boundary without the corrections. They can be wrong in the lost ranges.
     pub fn get_scanner(&self) -> TableScanner {
+        self.get_scanner_with_operator(self.store.operator)
+    }
+
+    /// As [`Self::get_scanner`], but `operator` folds the operands.
+    pub fn get_scanner_with_operator(&self, operator: &'static dyn MergeOperator) -> TableScanner {
         TableScanner {
             layers: self.runs.iter().cloned().map(Layer::Run).collect(),
             sequence: SequenceNumber::MAX,
             expiry_lsn: self.boundary.expiry_lsn,
-            operator: self.store.operator,
+            operator,
             damage: self.store.directory.damage.clone(),
         }
     }
