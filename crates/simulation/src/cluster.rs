@@ -224,15 +224,15 @@ impl Cluster {
             machine.run_step(world)?;
             self.member_ages.record_step(machine);
             self.declarations.record_step(machine);
-            check_early_shipping(&self.machines, choice / MACHINE_WEIGHT)?;
+            let index = machine.index;
+            check_early_shipping(&self.machines, index)?;
             if let Some(archive) = world.archive.clone()
                 && world.choose_one_in(64)
-                && let Some(database) = machine.get_database()
+                && let Some(database) = self.machines[index].get_database()
             {
                 archive.run_step(world, &database);
             }
             if world.settings.has_table_damage && world.choose_one_in(8) {
-                let index = machine.index;
                 self.repairs.run_step(world, &mut self.machines, index)?;
             }
             return Ok(());
