@@ -83,6 +83,10 @@ impl Repairs {
                 skip_count: world.choose_size(0..64),
             });
         }
+        // A re-seed revokes the files of the database that it replaces.
+        let is_replaced = attempt
+            .as_ref()
+            .is_some_and(|it| !it.is_current(&machines[index]));
         let result = match attempt {
             None => Attempt::begin(world, machines, index),
             Some(attempt) => attempt.advance(world, machines, index, self.injects_faults),
@@ -92,6 +96,12 @@ impl Repairs {
                 .attempts
                 .extend(attempt.map(|attempt| (index, attempt))),
             Err(StepFailure::Read(ReadFailure::Violation(violation))) => return Err(violation),
+            Err(error) if is_replaced => {
+                world.record_event(
+                    "repairs of a replaced database",
+                    format_args!("node {index}: {error}"),
+                );
+            }
             Err(
                 StepFailure::Read(ReadFailure::Storage(error))
                 | StepFailure::Repair(RepairError::Storage(error)),
@@ -170,6 +180,10 @@ impl Attempt {
         }))
     }
 
+    fn is_current(&self, machine: &Machine) -> bool {
+        (machine.get_database()).is_some_and(|database| Arc::ptr_eq(&database, &self.database))
+    }
+
     fn advance(
         mut self,
         world: &mut World,
@@ -177,8 +191,7 @@ impl Attempt {
         index: NodeIndex,
         injects_faults: bool,
     ) -> StepResult {
-        let is_current =
-            (machines[index].get_database()).is_some_and(|it| Arc::ptr_eq(&it, &self.database));
+        let is_current = self.is_current(&machines[index]);
         let is_timely = world.get_time() < self.deadline;
         if !self.is_ready {
             self.is_ready = self.repair.poll_readiness()?;
@@ -189,10 +202,9 @@ impl Attempt {
             return Ok(Some(self));
         }
         let Some(request) = self.repair.get_request() else {
-            let name = match (is_current, self.repair.needs_peer()) {
-                (false, _) => "repairs of a replaced database",
-                (true, true) => "repairs from a peer",
-                (true, false) => "repairs without a peer",
+            let name = match self.repair.needs_peer() {
+                true => "repairs from a peer",
+                false => "repairs without a peer",
             };
             self.repair.install()?;
             world.record_event(name, format_args!("node {index} at LSN {}", self.lsn));

@@ -1,24 +1,32 @@
-//! Folds the salvaged entries of a key so that they equal a peer's row only if every later merge keeps it.
+//! Folds the salvaged entries of a key so that they equal a peer's row only if later merges and
+//! writes keep that row.
 //!
-//! A cumulative patch drops the operands between itself and its base, because they had no further effect.
-//! But a merge may fold an import's operand first, and that can have an effect once an entry below it is
-//! lost. So such a key is made to differ, and gets a correction. See `journal/bug-repair-keeps-unstable-fold.md`.
+//! [`RowMerger`] lets a cumulative patch skip the operands and the expiry markers above its base. That
+//! holds only for a complete history: a merge may fold those operands first, and a later import's operand
+//! does not skip the markers. So here a patch obeys the markers, and a key with an import's operand
+//! below another operand is made to differ. See `journal/bug-repair-keeps-unstable-fold.md`.
 
 use waybill_store::{MergeOperator, MergeOutcome};
 use waybill_wal::Lsn;
 
 use crate::format::operand::{Operand, RowMerger};
 use crate::format::patch::append_assignment;
-use crate::format::row::{TRAILER_INDEX, Value};
+use crate::format::row::{TRAILER_INDEX, Value, append_column};
+use crate::format::trailer::{Lineage, split_trailer};
 
-/// No table has a column with this index.
-const MARKER_INDEX: usize = TRAILER_INDEX - 1;
+/// No table has a column with this index, so a row that has it differs from every peer's.
+const MISMATCH_INDEX: usize = TRAILER_INDEX - 1;
 
 pub(super) struct StrictMerger;
 
 impl MergeOperator for StrictMerger {
+    /// Across a marker, the older operands are applied first instead of being combined.
     fn apply(&self, row: Option<&[u8]>, operand: &[u8], output: &mut Vec<u8>) -> MergeOutcome {
-        RowMerger.apply(row, operand, output)
+        if row.is_none_or(|row| split_trailer(row).1 != Lineage::Unknown) {
+            return RowMerger.apply(row, operand, output);
+        }
+        append_column(output, MISMATCH_INDEX, Value::Integer(0));
+        MergeOutcome::Merged
     }
 
     fn combine(
@@ -27,21 +35,12 @@ impl MergeOperator for StrictMerger {
         newer: (Lsn, &[u8]),
         output: &mut Vec<u8>,
     ) -> MergeOutcome {
-        // A conditional operand can contain a cumulative one.
-        let may_be_cumulative = matches!(
-            Operand::decode(newer.1),
-            Ok(Operand::Cumulative { .. } | Operand::Conditional(_))
-        );
-        if !may_be_cumulative || self.get_base_version(older.1).is_some() {
+        if RowMerger.get_base_version(older.1).is_some() {
             return RowMerger.combine(older, newer, output);
         }
         Operand::SetColumns { patch: &[] }.encode(output);
-        append_assignment(output, (MARKER_INDEX, Some(Value::Integer(0))));
+        append_assignment(output, (MISMATCH_INDEX, Some(Value::Integer(0))));
         MergeOutcome::MergedAt(older.0.max(newer.0))
-    }
-
-    fn get_base_version(&self, operand: &[u8]) -> Option<u64> {
-        RowMerger.get_base_version(operand)
     }
 }
 
@@ -50,7 +49,6 @@ mod tests {
     use waybill_store::{EntryValue, FoldedEntry};
 
     use super::*;
-    use crate::format::row::append_column;
 
     const EXPIRY_LSN: Lsn = 2;
 
@@ -92,15 +90,15 @@ mod tests {
         (folded.get_version(), folded.get_value().map(<[u8]>::to_vec))
     }
 
-    #[test]
-    fn key_differs_if_a_merge_of_its_older_entries_would_change_its_row() {
+    fn create_base() -> Entry {
         let mut row = Vec::new();
         append_column(&mut row, 0, Value::Bytes(b"base"));
-        let (base, lost, update) = (
-            (1, EntryValue::Put(row)),
-            encode_update(2),
-            encode_update(4),
-        );
+        (1, EntryValue::Put(row))
+    }
+
+    #[test]
+    fn key_differs_if_a_merge_of_its_older_entries_would_change_its_row() {
+        let (base, lost, update) = (create_base(), encode_update(2), encode_update(4));
         let import = encode_operand(3, Operand::PutIfAbsent { row: &[] });
         let expected = fold_entries(&RowMerger, &[&update, &import, &lost, &base]);
 
@@ -109,6 +107,20 @@ mod tests {
         assert_eq!(fold_entries(&RowMerger, &salvaged), expected);
         assert_ne!(fold_entries(&RowMerger, &[&update, &merged]), expected);
         assert_ne!(fold_entries(&StrictMerger, &salvaged), expected);
+    }
+
+    #[test]
+    fn key_differs_if_a_later_import_would_find_its_base_expired() {
+        let (base, lost, update) = (create_base(), encode_update(2), encode_update(3));
+        let import = encode_operand(4, Operand::SetColumns { patch: &[] });
+        let expected = fold_entries(&RowMerger, &[&update, &lost, &base]);
+
+        assert_eq!(fold_entries(&RowMerger, &[&update, &base]), expected);
+        assert_ne!(
+            fold_entries(&RowMerger, &[&import, &update, &base]),
+            fold_entries(&RowMerger, &[&import, &update, &lost, &base])
+        );
+        assert_ne!(fold_entries(&StrictMerger, &[&update, &base]), expected);
         assert_eq!(
             fold_entries(&StrictMerger, &[&update, &lost, &base]),
             expected
