@@ -63,3 +63,25 @@ Planning again after a removal was rejected: a restore that takes longer than th
 `object_store` renews web identity, container and instance credentials. It has no shared credentials file, which is the only way to give a running process new keys, so that is read with `configparser`.
 The instance endpoint is used only if it is named: the library would otherwise send a request to a link-local address whenever a variable is mistyped.
 S3 reports an expired token as status 400, which the library does not tell from other errors, so the backup looks for the code in the text. Web identity needs HTTPS, and has no test.
+
+## A year of history
+
+`benchmarks/scale/backup-history.py` mocks a bucket with one log object per second and one checkpoint per hour, and 100 ms per page of a listing.
+
+| History | First upload | First audit | Memory | Names listed |
+|---|--:|--:|--:|--:|
+| 36 days | 1.5 s | 2.1 s | 20 MiB | 2,611 |
+| 365 days | 2.3 s | 4.7 s | 21 MiB | 26,313 |
+| 365 days with `--keep-time 365d`, before | | Not within 30 s; 53 minutes projected | | |
+| The same, now | 2.5 s | 5.8 s | 21 MiB | 35,077 |
+
+With a retention, each hourly audit had listed all objects and read every kept manifest. A removal now waits until the retention is exceeded by 1/32, which the names of the checkpoints show.
+For a year that is one full pass in 11 days, and it still takes 400 bytes per object. Listing only the old end would bound that too, but after a lossy promotion only the whole path tells which checkpoints are usable.
+
+## Three tests that failed under load
+
+| Test | Cause |
+|---|---|
+| `checkpoint_waits_for_the_restart_of_its_source...` | A node merges its small runs after `DB.CHECKPOINT` has returned. The first backup took the two runs, and the next uploaded their merge: a later failure showed `new_bytes=213046`, both runs' rows. It now waits for the merge |
+| `second_backup_of_an_unchanged_database...` | By inference the same: the one table that was read is a merge's new file. The benchmark of a second backup met this too, and read 260% until it waited |
+| `single_backup_from_cut_off_follower...` | By inference, not reproduced: `kill` returns before SIGSTOP has stopped any thread, so the primary could still confirm the follower. The harness now waits for the stop, in all tests |

@@ -57,3 +57,13 @@ An index slot names the row that begins at an LSN, so a peer's rows would not be
 
 `engine::table_repair` runs the step functions on the fault-injecting file system: 160 seeded rounds of damage with commits between all steps, a power loss at each I/O step, and a flip in each block of the hidden tables.
 Four planted bugs tried them. Omitting the tombstones, the mark or the scan of single records failed at once. A `min_version` above 0 passed all 160 rounds, because small runs merge before the next lookup, and got a test of its own.
+
+## In the simulation
+
+The mode `repairs` runs each of five workloads. It flips bits in the table files of all nodes but one, beside crashes, partitions, full disks and promotions, and plants a crash in the node or its peer at any step
+of a repair. Every read is compared with the model, and every file must be intact at the end. 400 seeds flipped 18,479 bits and completed 8,008 repairs.
+
+It found [two wrong rows](bug-repair-keeps-unstable-fold.md) that 160 directed rounds had missed, and a missing wake-up: a boundary finishes the queued inserts, but did not wake the stage that publishes them.
+So "the comparison needs no theory of what was lost" was wrong. The seeds of the tests catch all four planted bugs, `scripts/mutation-tests/repair-*.patch`.
+
+The first oracle took a file's name and checksum as its identity, and failed when a re-seed brought the intact twin of a damaged file. It now verifies the file.

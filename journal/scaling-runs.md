@@ -317,3 +317,56 @@ rows and the ledger load.
 | Restart with an empty page cache | 0.4 s, plus replay | 332 to 352 ms with 13,148 small files |
 | Network per follower | 21 MB/s, plus imports | |
 | Re-seed | 6 hours at 1 Gbit/s, with 450 GB of spool; 30 to 60 minutes at 10 Gbit/s | The link less the log, if the disks keep up |
+
+## Figures of earlier releases
+
+These figures are from `154fe1c`, unless they have a link. Reads that miss the node's caches now take [4 to 12% more time](value-validation.md#result).
+
+| Setup | Figure | Result |
+|---|---|---|
+| 12 GB of shipments without events, 1,300 MiB of memory | Fully cold reads; commits | 48,000 to 85,000/s; 44,000 to 88,000/s, near the disk's limit |
+| One node, 44 GB, 4 GiB of memory, 16 cores, `--mix recent` | Windows that pass at 40,000 commits/s and 37,500 reads/s | 27 of 27 |
+| Five machines, 12 GB and 1,300 MiB each, `--mix recent`, 40,000 commits/s for 10 minutes | Windows with a p99 within 10 ms, of 60 | Commits: 52, on a VM that lost two cores to its host for a minute. Reads: 60; 57, 29 and 31 on VMs that lost half a core or more |
+| The same | Disk reads per tracking read on a follower | From 0.13 to at most 0.48 |
+| The same | A follower's full row cache; its merges | 380 to 490 MiB; 35 MB/s on average |
+| [A follower with 3.8 GB in 1,200 MiB](cache-warming.md#result) that restarts with a cold page cache | Time until it is ready; read p99 in the first second after that | 7.8 s; 8.6 to 10 ms |
+| 7 GB with histories of 10 events, 700 MiB of memory | Uniform tracking reads | 58,000 to 59,000/s, at 1.7 disk reads each |
+| 120,000 such reads/s on a node that can serve 65,000 | Reads that are not refused | 58,000 to 67,000/s; p50 4 ms, p99 15 ms, measured without [the periodic probe](../docs/storage.md#read-overload) |
+| Five nodes on one disk and 32 cores, histories of 10 events, 3.7 GB and 1,200 MiB each | The ledger load | Does not pass. The disk gives 55,000 to 73,000 reads/s, 8 to 19% of the tracking reads are refused, and commit p99 is 28 to 74 ms |
+| Five machines, data in memory, generators beside the nodes | Highest passing rate, without an import | 60,000 commits/s |
+| Five machines, followers with 4 cores, 150,000 commits/s and imports | Highest lag | 477 ms beside 20,000 reads/s for a minute; 11 s under more reads than were served, for 270 s |
+| 64 followers in a cascade, 40,000 commits/s | Highest lag; during an import | 213 ms; 651 ms |
+| The same | Reads of all followers | 5.2 to 5.7 million/s |
+| One link of 250 Mbit/s, 40,000 commits/s and an import | Highest lag | 286 to 324 ms |
+| Re-seed beside 40,000 commits/s | Share of the link's rate | 91% or more in 7 of 8 runs, 59% in one |
+| 40,000 inserts/s of 918 bytes with `TABLE.EXPIRE`, 302 and 550 MB live (`retention.py age`) | Peak size of `store/` over the live keys and values | 1.44 and 1.39 |
+| A full cache, and then peak commits and imports | Peak resident memory at `--memory-limit 512MiB`; at `1GiB` | 427 MiB; 951 MiB |
+
+With a cold page cache, 20 million rows in 312 MB of files, and a load average of 60 to 100 on 32 cores, two runs each:
+
+| Figure | Result | Release 0.2.0 |
+|---|--:|--:|
+| `DB.DIGEST` | 0.8 to 0.9 s | 17 to 18 s |
+| Export of 18 million rows, which uses one connection | 12 s | 30 to 37 s |
+
+### Hardware and method
+
+Each node is its own AMD EPYC VM with ext4 on a virtual disk, and 8 cores unless stated. Their speeds differ by up to a factor of 2. The network
+has a round trip of 2 to 5 ms. Memory includes the page cache:
+
+```sh
+limit-memory.sh /sys/fs/cgroup/waybill 1300M waybill serve --data-dir DIR
+waybill bench --shipments 56000000 --mix recent
+```
+
+The load is [`waybill bench`](../docs/command-line.md#bench), which checks every answer. The scripts are in
+`benchmarks/scale/`:
+
+| Script | Purpose |
+|---|---|
+| `limit-memory.sh` | Runs a node in a cgroup, so that the page cache is limited too |
+| `amplification.py` | Loads shipments in bursts, and prints the write amplification |
+| `monitor.py` | Prints a node's memory, disk traffic, CPU per thread and steal time |
+| `retention.py` | Inserts and expires rows at a steady rate |
+| `many-tables.py` | Spreads commits over thousands of tables |
+| `echo.py` | Measures the round trip of the network alone |
