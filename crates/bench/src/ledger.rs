@@ -69,11 +69,11 @@ impl TrackingNumber {
     }
 
     /// Returns the text of the column `parties`.
-    pub fn generate_parties(&self, style: RowStyle) -> text::Text {
+    pub(crate) fn generate_parties(&self, style: RowStyle) -> text::Text {
         text::Text::generate(b"", style, self.get_seed(), 158)
     }
 
-    pub fn get_seed(&self) -> u64 {
+    pub(crate) fn get_seed(&self) -> u64 {
         let words = self.0[2..].as_chunks::<8>().0.iter();
         words.fold(0, |seed, word| {
             scramble_bits(seed ^ u64::from_le_bytes(*word))
@@ -87,14 +87,15 @@ pub struct EventId(pub u64);
 
 impl EventId {
     /// Returns an id above those of all earlier runs.
-    pub fn from_current_time() -> Self {
+    pub(crate) fn from_current_time() -> Self {
         Self(get_unix_micros() * 1000)
     }
 
-    pub fn from_key(key: &[u8]) -> Option<Self> {
+    pub(crate) fn from_key(key: &[u8]) -> Option<Self> {
         parse_hex(key.get(19..)?).map(Self)
     }
 
+    /// Returns the key of this event of `shipment`.
     pub fn get_key(self, shipment: &TrackingNumber) -> [u8; 35] {
         let mut key = [0; 35];
         key[..19].copy_from_slice(&shipment.get_event_prefix());
@@ -102,11 +103,11 @@ impl EventId {
         key
     }
 
-    pub fn generate_event_detail(self, style: RowStyle) -> text::Text {
+    pub(crate) fn generate_event_detail(self, style: RowStyle) -> text::Text {
         text::Text::generate(b"", style, self.0, 100)
     }
 
-    pub fn generate_inventory_detail(self, style: RowStyle) -> text::Text {
+    pub(crate) fn generate_inventory_detail(self, style: RowStyle) -> text::Text {
         text::Text::generate(b"", style, !self.0, 30)
     }
 }
