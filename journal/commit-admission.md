@@ -52,3 +52,16 @@ In the next run of [the peak hour](peak-hour.md), the primary had 407 to 580 MiB
 
 **Single commits took 19 to 69 s** during one backlog, and we suspected this queue. But no connection was queued in any sample of those minutes but the first, the primary used 4.3 to 4.8 of its 8 cores while the rate was lowest,
 and its slowest traced commit took 0.3 s. The generator's tunnel had dropped 119,000 packets, and the generator had sent 582,000 segments again. So we take those commits for TCP's exponential backoff. The counters were not timed to the event.
+On one machine, pauses of the primary gave no commit above 1.2 s. Dropping a quarter of the large packets gave a p99 of 0.7 s and single commits of 7 and 13 s, which are sums of doubled timeouts.
+
+## Reads on the new primary
+
+That run held 150,000 commits/s for 20 minutes. After the failover it reached only 83,000 to 109,000, because the new primary still answered 31,000 tracking reads/s. Its I/O and ring threads took 3.4 cores, where its predecessor's had taken 1.8.
+Any driver that keeps its connection to a promoted follower does that, so the server must protect its commits itself.
+
+| Option | Verdict |
+|---|---|
+| Refuse only cold reads | Not built. A scan knows that it is cold only after it has probed its runs, which by estimate is a third of its cost |
+| Let reads queue with the commits | Not built. They would keep their share of the cores, and the client would learn nothing |
+| Close the readers' connections at the promotion | Not built. It harms a primary with idle cores for nothing |
+| **While commits queue, refuse reads beyond 2,000/s that a follower can answer** | Chosen. Connections that commit are exempt, because their reads may decide their writes |

@@ -6,6 +6,7 @@
 //! all permits are taken, pipelined commits queue for one before they are bound. See `journal/commit-admission.md`.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -23,6 +24,7 @@ pub type CommitPermit = OwnedSemaphorePermit;
 pub struct CommitAdmission {
     permits: Arc<Semaphore>,
     pub waiters: WaiterCount,
+    has_queued: AtomicBool,
 }
 
 impl Default for CommitAdmission {
@@ -30,6 +32,7 @@ impl Default for CommitAdmission {
         Self {
             permits: Semaphore::new(PERMIT_COUNT).into(),
             waiters: WaiterCount::default(),
+            has_queued: false.into(),
         }
     }
 }
@@ -48,8 +51,14 @@ impl CommitAdmission {
         self.permits.clone().try_acquire_owned().ok()
     }
 
+    /// Returns whether a connection has waited for a permit since the last call.
+    pub fn take_has_queued(&self) -> bool {
+        self.has_queued.swap(false, Relaxed) || self.waiters.has_waiters()
+    }
+
     /// The callers continue in the order of their calls.
     pub async fn acquire_permit(&self) -> CommitPermit {
+        self.has_queued.store(true, Relaxed);
         let permit = self.permits.clone().acquire_owned();
         (self.waiters.count_wait(permit).await).expect("the semaphore is never closed")
     }

@@ -23,6 +23,7 @@ use crate::deletion_log::DeletionLog;
 use crate::fair_share::FairShares;
 use crate::import_pacing::ImportPacer;
 use crate::read::{BlockingReads, ReadAdmission, Saturation};
+use crate::read_shedding::ReadShedding;
 use crate::reload::ReloadRequests;
 use crate::resources::{MIN_MEMORY_LIMIT_BYTES, ResourceLimits, read_resident_bytes};
 use crate::security::Security;
@@ -56,6 +57,7 @@ pub struct ServerContext {
     pub clients: Arc<Clients>,
     pub cold_reader: ColdReader,
     pub commit_admission: CommitAdmission,
+    pub read_shedding: ReadShedding,
     pub read_admission: Arc<ReadAdmission>,
     pub saturation: Arc<Saturation>,
     pub warm_up: WarmUpState,
@@ -103,6 +105,7 @@ impl ServerContext {
         Self {
             cold_reader: ColdReader::start(options.get_io_thread_count()),
             commit_admission: CommitAdmission::default(),
+            read_shedding: ReadShedding::default(),
             fair_shares: FairShares::new(options.get_io_thread_count()),
             read_admission: ReadAdmission::new(),
             saturation: Saturation::new(options.get_io_thread_count()),

@@ -31,6 +31,7 @@ mod options;
 mod output_buffer;
 mod pattern;
 mod read;
+mod read_shedding;
 mod reload;
 mod reply_queue;
 mod resources;
@@ -241,6 +242,7 @@ pub fn run_server(mut options: ServeOptions, hooks: ServerHooks) -> Result<(), S
             never = cache_warming::warm_up_databases(&context, &connector) => match never {},
             never = cache_warming::mirror_primary_cache(&context, &connector) => match never {},
             never = cache_warming::adapt_memory_to_role(&context) => match never {},
+            never = read_shedding::control_read_shedding(&context) => match never {},
             never = govern_memory(&node, memory_plan, hooks.release_free_heap) => match never {},
             error = node.wait_for_failure() => Err(error.into()),
             _ = interrupt.recv() => Ok(()),

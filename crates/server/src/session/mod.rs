@@ -84,6 +84,8 @@ pub struct Session<'a> {
     write_charge: Option<WriteCharge>,
     /// Admits the commits that are being bound.
     commit_permit: Option<CommitPermit>,
+    /// The reads of a connection that commits are never sent to a follower.
+    has_committed: bool,
     modes: UnsupportedModes,
     discovery: Option<Box<Discovery>>,
     /// ioredis closes a connection from a Sentinel unless `role` in `INFO` is `master` or `slave`.
@@ -105,6 +107,7 @@ impl<'a> Session<'a> {
             user: None,
             write_charge: None,
             commit_permit: None,
+            has_committed: false,
             modes: UnsupportedModes::default(),
             discovery: None,
             needs_redis_role_names: false,

@@ -34,6 +34,11 @@ impl Session<'_> {
     ) -> Result<(), Failure> {
         counters::record_read();
         self.transport.read_backlog.admit_read()?;
+        let may_be_stale =
+            options.min_lsn == 0 && !options.is_latest && options.snapshot_id.is_none();
+        if may_be_stale && !self.has_committed {
+            self.context.read_shedding.admit_read()?;
+        }
         self.wait_for_confirmed_writes().await?;
         if options.min_lsn > 0
             || options.is_latest

@@ -3,19 +3,28 @@
 use rustix::process::Signal;
 use waybill_faultfs::generate_filler;
 
-use crate::harness::{Disk, Node, assert_contains, wait_until};
+use crate::harness::{Connection, Disk, Node, assert_contains, wait_until};
+
+fn count_refused_reads(client: &mut Connection, option: &str) -> usize {
+    const READ_COUNT: usize = 2000;
+    client.send(&[&*format!("READ{option} GET counters a")].repeat(READ_COUNT));
+    let replies = (0..READ_COUNT).map(|_| client.receive());
+    let errors = replies.filter(|reply| !reply.starts_with('['));
+    (errors.inspect(|error| assert_contains(error, "TRYAGAIN the primary is overloaded"))).count()
+}
 
 #[test]
-fn commits_queue_behind_a_stalled_sequencer_and_then_apply_in_order() {
+fn commits_queue_behind_a_stalled_sequencer_displace_reads_and_then_apply_in_order() {
     const OPTIONS: &str = "--memory-limit 512MiB --election-timeout 60s";
     const CONNECTION_COUNT: usize = 4;
     const COMMIT_COUNT: usize = 1000;
     let primary = Node::create_primary(OPTIONS);
     let followers =
         [(); 2].map(|()| Node::create_follower_on(Disk::create_plain(), &primary.address, OPTIONS));
+    let _non_voter = Node::create_follower_on(Disk::create_plain(), &primary.address, OPTIONS);
     primary.wait_for_info("sync_followers", "1");
     let mut observer = primary.connect();
-    observer.execute_for_number("TABLE.CREATE counters n INT");
+    let table_lsn = observer.execute_for_number("TABLE.CREATE counters n INT");
     (followers.iter()).for_each(|follower| follower.send_signal(Signal::STOP));
     // The last of these exceeds the limit of 16 MiB on uncommitted frames.
     let _large_clients = [(); 5].map(|()| {
@@ -38,6 +47,14 @@ fn commits_queue_behind_a_stalled_sequencer_and_then_apply_in_order() {
         observer.get_info_number("queued_connection_count") >= 2
     });
 
+    let mut reader = primary.connect();
+    wait_until("the primary refuses reads", || {
+        count_refused_reads(&mut reader, "") > 0
+    });
+    assert_eq!(count_refused_reads(&mut observer, ""), 0);
+    let option = format!(" MINLSN {table_lsn}");
+    assert_eq!(count_refused_reads(&mut reader, &option), 0);
+
     (followers.iter()).for_each(|follower| follower.send_signal(Signal::CONT));
     for mut client in clients {
         let lsns = [(); COMMIT_COUNT].map(|()| {
@@ -53,4 +70,7 @@ fn commits_queue_behind_a_stalled_sequencer_and_then_apply_in_order() {
         &format!("n {total_count}"),
     );
     assert_eq!(observer.get_info_number("queued_connection_count"), 0);
+    wait_until("the primary answers all reads", || {
+        count_refused_reads(&mut reader, "") == 0
+    });
 }
