@@ -85,8 +85,10 @@ impl Proxy {
                 let mut streams = state.follower_streams.lock();
                 streams.retain(|stream| stream.strong_count() > 0);
                 streams.push(Arc::downgrade(&follower));
+                // Here, because the threads of two connections can run in either order.
+                let cut_offset = state.cut_offsets.lock().pop().unwrap_or(u64::MAX);
                 let state = state.clone();
-                thread::spawn(move || state.forward_connection(&follower));
+                thread::spawn(move || state.forward_connection(&follower, cut_offset));
             }
         });
         proxy
@@ -202,7 +204,7 @@ impl State {
         }
     }
 
-    fn forward_connection(&self, follower: &TcpStream) -> io::Result<()> {
+    fn forward_connection(&self, follower: &TcpStream, cut_offset: u64) -> io::Result<()> {
         let origin = &Origin {
             address: follower.peer_addr()?,
             proxy_address: follower.local_addr()?,
@@ -212,7 +214,6 @@ impl State {
         let generation = self.generation.load(Relaxed);
         let target = self.target.lock().clone();
         let primary = &TcpStream::connect(target)?;
-        let cut_offset = self.cut_offsets.lock().pop().unwrap_or(u64::MAX);
         thread::scope(|scope| {
             for (source, target, direction, limit) in [
                 (primary, follower, Direction::ToFollower, cut_offset),
