@@ -9,6 +9,8 @@ use waybill_client::Info;
 pub struct Durability<'a> {
     sync_follower_count: usize,
     has_sync_opt_out: bool,
+    /// Whether an election still needs a quorum of the previous voters too.
+    is_changing: bool,
     primary: Location<'a>,
     /// The voters besides the primary.
     followers: Vec<Location<'a>>,
@@ -39,6 +41,7 @@ impl<'a> Durability<'a> {
         Some(Self {
             sync_follower_count: info.get_u64("sync_followers")? as usize,
             has_sync_opt_out: info.get_u64("sync_opt_out") == Some(1),
+            is_changing: info.get_u64("voter_change_pending") == Some(1),
             primary: voters.remove(index),
             followers: voters,
         })
@@ -72,6 +75,11 @@ impl<'a> Durability<'a> {
         let count_voters = |zone| voters().filter(|voter| voter.zone == Some(zone)).count();
         let zone =
             (voters().filter_map(|voter| voter.zone)).max_by_key(|zone| count_voters(zone))?;
+        if self.is_changing {
+            return Some(
+                " Until the change of voters has ended, losing a zone can stop commits.".into(),
+            );
+        }
         let (zone_size, voter_count) = (count_voters(zone), voters().count());
         let remaining_count = voter_count - zone_size;
         let zone_count = self.count_domains(|voter| voter.zone.unwrap_or(voter.address));
@@ -144,6 +152,7 @@ mod tests {
         Durability {
             sync_follower_count,
             has_sync_opt_out: false,
+            is_changing: false,
             primary: voters.next().unwrap(),
             followers: voters.collect(),
         }
@@ -164,6 +173,19 @@ mod tests {
             let durability = create_durability(sync_follower_count, addresses);
             assert_eq!(durability.count_machines(), expected_count, "{addresses:?}");
         }
+    }
+
+    #[test]
+    fn survival_of_a_zone_is_not_claimed_during_a_change_of_voters() {
+        let durability = Durability {
+            is_changing: true,
+            ..create_durability(1, "a:1@x b:1@y c:1@z")
+        };
+        assert!(
+            durability
+                .describe()
+                .ends_with("losing a zone can stop commits.")
+        );
     }
 
     #[test]
