@@ -129,6 +129,7 @@ All checks then apply as before: the history only grows, and all nodes converge 
 | `NewFollower` | With k = 0, the oldest followers are lost | No new follower streams | The same | 5 | 1.3 |
 | `Majority` | Most synchronous voters are lost | No frame commits | `promote --accept-data-loss --without-majority` | 5 | 0.1 |
 | `LastPrimary` | The disk on which a primary has acknowledged alone is lost, or from before its term | The same | `promote --accept-data-loss`, and after a refusal the same | 20 | 6, and 19 with k = 0 only |
+| `ForkedSnapshot` | A snapshot of an asynchronous primary has applied a frame that the model lacks, and a later term exists | The same | As for `LastPrimary` | 1 | Once in 100,000 seeds |
 | `RepeatedOverride` | A node is in the term of a forced promotion that has no frame | The same, unless that promotion finishes | As for `Majority` | 3 | 0.2 |
 
 The operator reads the reply to each declaration. It repeats one only to a node that has answered with an error or has restarted, and to none while the
@@ -209,6 +210,7 @@ These seeds failed later. Their numbers are historical.
 | `transitions` 31100077005: a copy of the first primary, which knows no other node, was never called | The product called only its three latest former voters, and the ids of replaced disks had filled those | It calls all of them in turns, three at a time |
 | `columns` 32500008001: a seed took over 120 s after repeated power losses | [The product](resumed-copies.md#what-to-trust-after-a-crash) backed off for each damaged partial file | It continues at once |
 | `transitions --sync-followers 0` 32400050011: the winner of a switchover lost its epoch frame, and a follower its disk | The oracle took the running predecessor for the last primary. The wait is needed: an older disk of the winner looks the same, and may lack commits that only that follower has | The oracle uses the last stored term (`follower_is_declared_lost_after_a_winner_has_lost_its_epoch_frame`) |
+| `old-disks --sync-followers default` 32100127014: a node got a snapshot from before k rose, with a frame that a power loss had removed since | The operator lacked the documented step for `forked_history`. Once recovered, that frame looks like a commit which the disk acknowledged beside its clone, so the halt is needed | The wait `ForkedSnapshot` |
 | `indexes` 31400057003: an index was still unswept 120 s after the last commit | The product. A sweep of 38 s was followed by a pause of three times that, on an idle primary | The pause ends 2 s after the last commit |
 
 **Why k = 0 needs a forced promotion after 19 of 100 runs with old disks.** Each is a primary that is rolled back to before its last election. In one history its disk was rolled back in place. In the other, the current disk exists and

@@ -144,6 +144,21 @@ impl Cluster {
         {
             waits.insert(WaitKind::NewFollower, lost_ids);
         }
+        let has_applied_fork = |machine: &&Machine| {
+            machine.may_hold_fork
+                && machine.get_database().is_some_and(|database| {
+                    let durable = database.get_log().get_durable_position();
+                    !database.is_synchronous()
+                        && database.get_applied_lsn() == durable.lsn
+                        && !self.world.model.contains_position(durable)
+                })
+        };
+        let forks = (self.machines.iter().filter(has_applied_fork)).map(|it| &nodes.0[it.index]);
+        let forks = forks.filter(|state| state.log.is_some_and(|own| own.term < log.term));
+        waits.insert(
+            WaitKind::ForkedSnapshot,
+            forks.map(|it| it.peer.node_id).collect(),
+        );
         waits.retain(|_, lost_ids| !lost_ids.is_empty());
         Some(waits)
     }
