@@ -111,4 +111,4 @@ A scan read ahead only when it crossed a boundary of 512 KiB, so each key range 
 On 1 GB, that raised 147, 183 and 281 MB/s with 4, 8 and 16 connections to 230, 288 and 377. The queue of formatting threads had just been widened from 4 to two per connection, which was not measured by itself.
 
 Half of a disk's 2 to 3 GB/s stays out of reach. One client thread reads all replies at 0.43 µs per row, which is the 490 MB/s that 32 connections reach, and
-each page opens its runs one after another, which probably explains the 135 MB/s of 4 GB with the default of four.
+each page opens its runs one after another, which probably explains the 135 MB/s of 4 GB with four. Eight gave 262, and 466 instead of 338 on 0.4 GB, so that is the default now.

@@ -72,7 +72,7 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="new; removed at the end")
     parser.add_argument("--shipments", type=int, default=10_000_000)
     parser.add_argument("--rows", choices=["fixed", "varied"], default="fixed")
-    parser.add_argument("--connections", type=int, nargs="+", default=[4, 16], help="of an export")
+    parser.add_argument("--connections", type=int, nargs="+", default=[8, 16], help="of an export")
     parser.add_argument("--repository-parent", default="/dev/shm")
     parser.add_argument("--port", type=int, default=7400)
     arguments = parser.parse_args()
