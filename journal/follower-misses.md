@@ -84,3 +84,25 @@ In the hour, a follower with a slow disk lagged by 14 s. From reading the code, 
 
 **Wrong guess:** that moving the futures of lookups, of several kilobytes each, costs 6% of a read. The profile was of a build without link-time optimization, and a release build has no such copies.
 A separate pass over the row cache avoided them (562bf2b0), and is reverted (e45dfb4a).
+
+A filter that is loaded as a whole is now one allocation, because each probe first missed the CPU cache on the address of its page. That load had 4.3% of an uncached read. An empty prefix enters the row cache only at its second miss;
+filling had about 3%. Neither gain could be resolved by itself on the busy machine.
+
+## In the hour
+
+Ten minutes into a run at 57b19cb2, on 19 GB of tables:
+
+| | Before | Asynchronous followers | A voter |
+|---|--:|--:|--:|
+| Disk reads/s | 37,000 to 45,000 | 24,000 to 28,000 | 31,000 to 37,000 |
+| Row cache, MiB | Not recorded | 580 to 660 | 460 to 550 |
+
+That is 0.7 per request where the model has 0.45. The device's count includes merges, and the voter also loads the primary's rows. The rings took 0.9 to 1.3 cores, over half of it in the kernel.
+
+## Late merges
+
+The rehearsal's tables had up to 60 runs, and the merge pressure peaked at 0.4 to 1.0 in most windows. **Wrong guess:** that the planner caused it, which looks up the sampled keys of each run in each newer one before it starts a merge.
+That took half a thread and 1,800 block reads per second. But a follower that skipped it while merges were late had the same pressure, and then hardly ever got an estimate. That change was not committed.
+The four threads were inside paced merges for three quarters of the time, and used half a core.
+
+So a busy follower is often under some pressure while its disk has room. The limit on cold reads therefore shrinks only above the pressure at which the pacing ends.
