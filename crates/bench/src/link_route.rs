@@ -1,12 +1,16 @@
 //! Decides when a connection is replaced, and by one to which node. Performs no I/O.
 
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rand::seq::IndexedRandom;
 use waybill_client::Backoff;
 
 use crate::routes::Endpoint;
+
+/// A link leaves a node that answers once the client has avoided it for this long, as it does a new
+/// primary. A reconnect is not worth the second for which it avoids a slow node.
+const MAX_UNROUTED_DURATION: Duration = Duration::from_secs(2);
 
 /// What the event loop must do with a connection.
 #[derive(Debug, PartialEq, Eq)]
@@ -27,6 +31,8 @@ pub(crate) struct LinkRoute {
     backoff: Backoff,
     /// From the end of the last connection to the next attempt; `None` while there is a connection.
     retry_delay: Option<Range<Instant>>,
+    /// Since when the routes have lacked `endpoint`.
+    unrouted_time: Option<Instant>,
 }
 
 impl LinkRoute {
@@ -37,6 +43,7 @@ impl LinkRoute {
             endpoint,
             backoff: Backoff::new(),
             retry_delay: None,
+            unrouted_time: None,
         }
     }
 
@@ -63,24 +70,25 @@ impl LinkRoute {
             .or_else(|| routes.choose(&mut rand::rng()))
             .unwrap_or(&self.endpoint);
         let is_other_node: bool = target.address != self.endpoint.address;
+        self.unrouted_time = is_other_node.then(|| self.unrouted_time.unwrap_or(now));
+        let must_leave =
+            (self.unrouted_time).is_some_and(|time| now - time >= MAX_UNROUTED_DURATION);
         match &self.retry_delay {
             Some(_) if is_other_node => {}
             // Like the client, it sends nothing more to a node until that is chosen anew.
             Some(delay) if delay.end <= now && delay.start < target.confirmation_time => {}
             None if is_other_node && has_timed_out => return RouteAction::Abandon,
-            None if is_other_node && initial.is_some() => {}
+            None if is_other_node && (initial.is_some() || must_leave) => {}
             _ => return RouteAction::Keep,
         }
         self.endpoint = target.clone();
-        self.retry_delay = None;
+        (self.retry_delay, self.unrouted_time) = (None, None);
         RouteAction::Connect
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::RouteAction::{Abandon, Connect, Keep};
     use super::*;
 
@@ -120,6 +128,22 @@ mod tests {
         assert_eq!(route.choose_action(&routes, false, now), Connect);
         assert_eq!(route.endpoint.address, "second:1");
         assert_eq!(route.choose_action(&routes, false, now), Keep);
+    }
+
+    #[test]
+    fn leaves_a_new_primary_that_answers_although_the_former_one_is_lost() {
+        let (endpoints, start) = (create_endpoints(), Instant::now());
+        let mut route = LinkRoute::new(endpoints[0].clone(), "lost:1".to_owned());
+        let mut choose_action = |routes: &[Endpoint], seconds| {
+            route.choose_action(routes, false, start + Duration::from_secs(seconds))
+        };
+        // A short absence from the routes does not count later.
+        assert_eq!(choose_action(&endpoints[1..], 0), Keep);
+        assert_eq!(choose_action(&endpoints, 1), Keep);
+        assert_eq!(choose_action(&endpoints[1..], 10), Keep);
+        assert_eq!(choose_action(&endpoints[1..], 12), Connect);
+        assert_eq!(choose_action(&endpoints[1..], 20), Keep);
+        assert_eq!(route.endpoint.address, "second:1");
     }
 
     #[test]
