@@ -189,6 +189,20 @@ def test_primary_answers_what_no_follower_can(
         assert reader.open_feed(lsn - 1).read_page()[0].lsn == lsn
 
 
+def test_read_that_overloaded_followers_refuse_does_not_move_to_the_primary(
+    nodes, shipments, monkeypatch
+):
+    monkeypatch.setattr("waybill.monitor.SURVEY_GRACE_PERIOD_S", 3600)
+    monkeypatch.setattr("waybill.topology.LATENESS_MARGIN_S", 3600)
+    for follower in nodes[1:]:
+        follower.error_replies = {b"READ": b"TRYAGAIN the disk is overloaded: 16 reads are waiting"}
+    with Client(list_addresses(nodes), retry_timeout=0.3) as reader:
+        for _ in range(3):
+            with pytest.raises(ServerError, match="is overloaded"):
+                reader.get(shipments, "a")
+    assert nodes[0].commands == []
+
+
 def test_halted_follower_leaves_the_session_as_it_is(client, nodes, shipments):
     nodes[1].error_replies = {b"READ": b"DIVERGED the upstream has another database"}
     with Client(nodes[1].address, retry_timeout=0) as reader:

@@ -167,6 +167,11 @@ impl ServerError {
         self.code == ErrorCode::TryAgain && reasons.iter().any(|text| self.message.contains(text))
     }
 
+    /// Returns whether the node has refused a read because its disk or its cores are saturated.
+    pub(crate) fn is_caused_by_overload(&self) -> bool {
+        self.code == ErrorCode::TryAgain && self.message.contains(" overloaded: ")
+    }
+
     fn get_field(&self, prefix: &str) -> Option<&str> {
         let mut words = self.message.split(' ');
         let value = words.find_map(|word| word.strip_prefix(prefix))?;

@@ -31,6 +31,7 @@ MAX_PRIMARY_LSN_AGE_S = 1.0
 """The age above which the primary's last known LSN is refreshed before a commit."""
 NODE_ERROR_CODES = frozenset({"CORRUPT", "TRUNCATED", "NOAUTH", "WRONGPASS", "NOPERM"})
 """The permanent errors of a read that describe only the node that has sent them."""
+OVERLOAD_ERROR_PATTERN = re.compile(r"TRYAGAIN .* overloaded: ")
 LAG_ERROR_PATTERN = re.compile(r"TRYAGAIN .*(was not reached|is ahead of this node)")
 
 
@@ -297,6 +298,8 @@ class Router:
             if isinstance(error, ServerError) and error.code in NODE_ERROR_CODES:
                 error.args = (f"{error} (node {node.address})",)
                 node_errors[node] = error
+            elif OVERLOAD_ERROR_PATTERN.match(str(error)):
+                node.overload_end = time.monotonic() + SUSPENSION_S
             elif error.is_transient:
                 node.suspension_end = time.monotonic() + SUSPENSION_S
                 if LAG_ERROR_PATTERN.match(str(error)):

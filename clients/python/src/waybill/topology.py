@@ -78,6 +78,8 @@ class ReadRank(IntEnum):
     LOCAL_FOLLOWER = auto()
     """A follower in the client's zone."""
     FOLLOWER = auto()
+    OVERLOADED = auto()
+    """A follower that has recently refused a read. The primary needs its capacity for commits."""
     PRIMARY = auto()
     DAMAGED = auto()
     """A current follower that reports damage. A snapshot could not leave it when it meets that."""
@@ -103,6 +105,7 @@ class Node:
     has_failed_write: bool = False
     """Set from a failed write until the next answer."""
     suspension_end: float = -math.inf
+    overload_end: float = -math.inf
 
     @property
     def lateness_threshold(self) -> float:
@@ -368,4 +371,6 @@ class Topology:
             return ReadRank.PRIMARY
         if node.status.is_damaged:
             return ReadRank.DAMAGED
+        if now < node.overload_end:
+            return ReadRank.OVERLOADED
         return ReadRank.LOCAL_FOLLOWER if node.status.zone == self._zone else ReadRank.FOLLOWER

@@ -185,8 +185,14 @@ impl Router {
             open.connection.execute_command(command).await
         };
         let result = (read.await).map_err(|error| self.convert_refusal(node, error));
-        if result.as_ref().is_err_and(|error| error.is_transient()) {
-            (self.monitor.lock_topology()).record_failed_read(node, Instant::now());
+        match &result {
+            Err(Error::Server(reply)) if reply.is_caused_by_overload() => {
+                (self.monitor.lock_topology()).record_overload(node, Instant::now());
+            }
+            Err(error) if error.is_transient() => {
+                (self.monitor.lock_topology()).record_failed_read(node, Instant::now());
+            }
+            _ => {}
         }
         result
     }

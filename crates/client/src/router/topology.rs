@@ -87,6 +87,8 @@ enum ReadRank {
     /// A follower in the client's zone.
     LocalFollower,
     Follower,
+    /// A follower that has recently refused a read. The primary needs its capacity for commits.
+    Overloaded,
     Primary,
     /// A current follower that reports damage. A snapshot could not leave it when it meets that.
     Damaged,
@@ -117,6 +119,7 @@ struct Node {
     /// Set from a failed write until the next answer.
     has_failed_write: bool,
     suspension_end: Option<Instant>,
+    overload_end: Option<Instant>,
 }
 
 /// A probe that the caller must run, and report with [`Topology::finish_probe`].
@@ -516,6 +519,10 @@ impl Topology {
         self.nodes[node].suspension_end = Some(now + SUSPENSION);
     }
 
+    pub fn record_overload(&mut self, node: NodeIndex, now: Instant) {
+        self.nodes[node].overload_end = Some(now + SUSPENSION);
+    }
+
     pub fn record_slow_read(&mut self, node: NodeIndex, now: Instant) {
         if self.slow_node.is_none_or(|(_, end)| end <= now) {
             self.slow_node = Some((node, now + SUSPENSION));
@@ -633,6 +640,8 @@ impl Topology {
             ReadRank::Primary
         } else if node.status.is_damaged {
             ReadRank::Damaged
+        } else if node.overload_end.is_some_and(|end| now < end) {
+            ReadRank::Overloaded
         } else if self.zone.as_ref() == Some(&node.status.zone) {
             ReadRank::LocalFollower
         } else {
@@ -656,6 +665,7 @@ impl Node {
             min_round_trip: None,
             has_failed_write: false,
             suspension_end: None,
+            overload_end: None,
         }
     }
 
@@ -738,6 +748,16 @@ mod tests {
         };
         topology.record_status(1, status, now);
         assert_eq!(list_readers(&topology, now), [2]);
+    }
+
+    #[test]
+    fn reads_leave_an_overloaded_follower_only_for_another_follower() {
+        let now = Instant::now();
+        let mut topology = survey_nodes(&["a"; 3], now).unwrap();
+        topology.record_overload(1, now);
+        assert_eq!(list_readers(&topology, now), [2]);
+        topology.record_overload(2, now);
+        assert_eq!(list_readers(&topology, now), [1, 2]);
     }
 
     #[test]

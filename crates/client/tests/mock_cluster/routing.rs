@@ -342,6 +342,24 @@ async fn read_goes_to_the_primary_after_one_lagging_follower() {
 }
 
 #[tokio::test]
+async fn read_that_an_overloaded_follower_refuses_does_not_move_to_the_primary() {
+    const REFUSAL: &str = "-TRYAGAIN the disk is overloaded: 16 reads are waiting for it";
+    // A read or a probe that is late does go to the primary, so this waits for a punctual follower.
+    run_with_timeout(async {
+        loop {
+            let primary = MockNode::start("primary", &[EMPTY_READ; 2]).await;
+            let follower = MockNode::start("follower", &[REFUSAL, EMPTY_READ]).await;
+            let client = connect(&[&primary, &follower], TEST_TIMEOUT).await;
+            client.get::<Row>("t", "k").await?;
+            if primary.get_requests().is_empty() {
+                return Ok(());
+            }
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn discarded_lsn_is_reported_once_also_after_a_later_commit() {
     const FIRST_LSN: u64 = 1 << 40;
     let diverged = format!(
