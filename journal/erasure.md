@@ -38,3 +38,8 @@ So one step folds the prefix of all runs into a new run, and rewrites one file p
 
 The retention's samples restart with the process, so a node that restarts daily would never reach 30 days. The bound therefore also uses the commit times in the frames. A wrong clock can then only remove log that recovery does not need.
 Removing the open segment as soon as its first frame is old would also take the newest frame from followers, so segments are closed at 1/16 of the age, and removed at 7/8.
+
+## Under load
+
+Three nodes ran the ledger load, with `--log-max-age 30s`, ids of 20 s, and a backup with `--keep-time 40s` and a checkpoint every 5 s. A value was in an indexed column and in a commit id's returned values, and was deleted by a
+`DELETERANGE`. Before, it was in 23 files, among them four manifests in the repository, as the sampled key of an index. The primary was killed during the purge, which ended after 18 s. At the deadline, 57 s later, no file had it.

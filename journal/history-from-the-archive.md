@@ -21,7 +21,20 @@ Replay reads no row, so a checkpoint without some files still replays to the rig
 | Only the files whose key range has the prefix | 1,037 of 1,804 MB (57%). The wrong guess was that few files would remain: under load and imports, each of 17 runs had one |
 | Range requests for the index and the blocks, copied into small files (chosen) | 25 kB of 6,674 MB, in another database with two such files. With its 67 MB of log that is 1% of a restore |
 
-The log since the checkpoint is now the cost, and `--checkpoint-interval` bounds it. At 40,000 commits/s, an hour is about 48 GB. No run used more than 7 GB of table files. rclone's S3 server answers a
+The log since the checkpoint is now the cost, and `--checkpoint-interval` bounds it. The target was 5% of a restore. With 10.37 GB of table files in ten overlapping imports, and the bytes counted by `strace`:
+
+| Log since the checkpoint | Fetched | Of a restore |
+|---|--:|--:|
+| None | 53 kB | 0.0005% |
+| 0.91 GB: a preload and 20 s at 40,000 commits/s | 0.91 GB | **8.1%** |
+| 1.42 GB: 20 s more | 1.43 GB | **12.1%** |
+
+So the target holds only while that log is below a nineteenth of the table files. Late in the default hour at that rate, this database would need 90% of a restore's bytes, and only one of 1.7 TB would meet the target. Two remedies were not built:
+
+- A checkpoint whenever the log reaches 4% of the table files. Here that is one every 16 s. As a default it would upload nearly every intermediate run, and shrink what `--keep-checkpoints` covers from hours to minutes. As an option it equals a short interval.
+- A filter of the keys of each log object, about 2% of its size. A filter answers for whole keys and not for a prefix, and replay needs every frame for the running checksum, so skipped objects would need a second replayer.
+
+rclone's S3 server answers a
 range request with status 200, so the export falls back on whole files, as a resumed restore does.
 
 ## Encryption

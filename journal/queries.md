@@ -32,6 +32,24 @@ Server CPU time in µs, in three runs on a busy machine. The difference is withi
 `hiredis` alone spent 270 ms on a map with column names for each row. `TUPLES` omits the names, and the answer takes 507 ms, of which the server and the
 socket need 62 to 129 ms. That is still slower than PostgreSQL. The rest would need a decoder in C, or a reply by columns.
 
+### One packed string
+
+The answer was still twice as slow as PostgreSQL's. These decoders were timed on a prepared reply, in ms of CPU time on a very busy machine, where all figures are about twice their quiet value:
+
+| Reply and decoder | ms |
+|---|--:|
+| `TUPLES` | 581 |
+| The same without the garbage collector | 365 |
+| The same, freeing each batch, and setting the slots of `Row` directly | 433 |
+| One RESP array per column | 372 |
+| One JSON array per column | 283 |
+
+The list that `hiredis` builds for each row is what the collector keeps visiting, and each value was created twice, as bytes and then as text. So `PACKED` replaced `TUPLES`: one string with a separator, which `str.split` turns into
+final values. Unlike JSON it needs no other escapes, and carries any bytes. Decoding it whole kept twelve long lists alive for the collector to visit; in pieces of 32 kB, the rows took 185 ms on that machine, and the columns alone 106.
+
+The comparison was also uneven: psycopg returned tuples, and this client a dataclass in a `Row`. It now times both forms for both, and `find_columns` is the form without an object per row.
+[The figures](indexes.md#on-a-quiet-machine) are with those of the other questions.
+
 ## Not built
 
 There is no sum, grouping or `OR`. The tutorial keeps revenue in a counter, and counts depots with one `FIND` each in a single `READ`.

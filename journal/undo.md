@@ -29,4 +29,11 @@ An import cannot move a value of a unique index between two rows, and it makes e
 No receipt records an undo. Afterwards the rows have their old values, which a second run recognizes, and the checked versions are gone, so an attempt with an unknown outcome cannot apply twice.
 The receipt of an undone import stays: users may not delete receipts, and the next night's job would import the same bad file.
 
+## Under load
+
+On a machine with over two runnable threads per core, the undo of a `DELETERANGE` of a million rows of 230 bytes took 35 s, 21 s of CPU time and 200 MB. It reads each old row three times, because it holds no values.
+The trial's case, with 100,000 more rows, a unique index, the ledger load and a kill of the primary while the import was open, restored all of them and listed the one written row with its old values.
+
+The first test of a failover paused the process between two probes, and on a busy machine the undo committed first. Now another import uses up the guards, so its parts wait until the primary is killed.
+
 The keys of one commit rarely share a prefix, so the restore of the old rows takes up to 1,024 prefixes instead of one.
