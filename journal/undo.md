@@ -29,6 +29,15 @@ An import cannot move a value of a unique index between two rows, and it makes e
 No receipt records an undo. Afterwards the rows have their old values, which a second run recognizes, and the checked versions are gone, so an attempt with an unknown outcome cannot apply twice.
 The receipt of an undone import stays: users may not delete receipts, and the next night's job would import the same bad file.
 
+## What a tester found
+
+| Finding | Fix |
+|---|---|
+| Two bad commits of one row could not be undone, because the first undo was a later write. And after the undo of an undo, a new run reported "already undone" with status 0 | Each row has a short stack of its later writes, from which an undo pops the commit that it names. Comparing values instead would have let an erased row return. Conflicts now always give status 1 without `--skip-conflicts` |
+| Two old rows were duplicates in a newer unique index, and all ten attempts failed | The verdicts compare the old rows with each other |
+| 3,000 rows of 200 kB took 740 MiB | Batches end by bytes too |
+| `KEEPNEWER` logged the stored image, which brought a purged column back | The commit removes dropped columns, and the trailer, which no logged row may have |
+
 ## Under load
 
 On a machine with over two runnable threads per core, the undo of a `DELETERANGE` of a million rows of 230 bytes took 35 s, 21 s of CPU time and 200 MB. It reads each old row three times, because it holds no values.

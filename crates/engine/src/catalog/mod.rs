@@ -157,7 +157,7 @@ impl Catalog {
                 Arc::make_mut(&mut self.users).apply_change(change, lsn);
                 return Some(());
             }
-            SchemaChange::PurgeTable(id, _) => return self.tables.contains_key(id).then_some(()),
+            SchemaChange::PurgeTable(id, _) => return (*id <= self.last_table_id).then_some(()),
             SchemaChange::ExpireRows(id, expiry_lsn) => {
                 return (self.tables.contains_key(id) && *expiry_lsn <= lsn).then_some(());
             }

@@ -29,6 +29,12 @@ impl Catalog {
                 check_version(command, self.get_absent_version(&command.table))?;
                 return self.plan_create_table(definition).map(SchemaPlan::Change);
             }
+            (Err(error), SchemaAction::Purge(_)) => {
+                let mut tables = self.dropped_tables.iter();
+                let table = tables.rfind(|table| table.name.as_bytes() == command.table);
+                let change = SchemaChange::PurgeTable(table.ok_or(error)?.id, Vec::new());
+                return Ok(SchemaPlan::Change(change));
+            }
             (table, _) => table?,
         };
         let (change, version) = match &command.action {

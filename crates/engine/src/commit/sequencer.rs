@@ -564,6 +564,7 @@ impl Sequencer {
                 batch.get_access(),
                 !transaction.operations.is_empty(),
             )?;
+            (self.imports.insert_guards).prepare_newer_rows(import_id, &self.catalog);
             let staged = input.import_stager.find_staged_import(import_id);
             let (summary, view) = staged.expect("the commit has waited for the staging");
             (header.import, import) = (Some(summary), Some(view));

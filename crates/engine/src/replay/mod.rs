@@ -490,7 +490,6 @@ impl Replayer {
             }
             SchemaChange::PurgeTable(id, prefix) => {
                 let table = self.state.catalog.get_table(*id);
-                let table = table.expect("the catalog has accepted the change");
                 self.state.purges.add_command(table, prefix, lsn);
                 self.have_purges_changed = true;
             }

@@ -39,12 +39,17 @@ pub struct PendingPurges(pub Vec<PendingPurge>);
 
 impl PendingPurges {
     /// Adds the `TABLE.PURGE` at `lsn`. Indexes and returned values have copies of the table's values.
-    pub fn add_command(&mut self, table: &Table, prefix: &[u8], lsn: Lsn) {
+    /// Without `table`, which is dropped then, the purge of the returned values also removes its old files.
+    pub fn add_command(&mut self, table: Option<&Table>, prefix: &[u8], lsn: Lsn) {
         let create_purge = |table_id| PendingPurge {
             table_id,
             first_lsn: lsn,
             last_lsn: lsn,
             ..PendingPurge::default()
+        };
+        self.add_purge(create_purge(RETURN_TABLE));
+        let Some(table) = table else {
+            return;
         };
         let prefix_count = self.0.iter().filter(|it| it.table_id == table.id).count();
         self.add_purge(PendingPurge {
@@ -57,7 +62,7 @@ impl PendingPurges {
             ..create_purge(table.id)
         });
         let index_ids = table.iter_maintained_indexes().map(|index| index.id);
-        (index_ids.chain([RETURN_TABLE])).for_each(|id| self.add_purge(create_purge(id)));
+        index_ids.for_each(|id| self.add_purge(create_purge(id)));
     }
 
     fn add_purge(&mut self, mut purge: PendingPurge) {

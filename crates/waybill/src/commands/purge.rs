@@ -64,6 +64,14 @@ pub async fn run(options: Options) -> Result<ExitCode> {
     let is_finished = loop {
         poll_nodes(&options, &connector, lsn, &mut statuses).await;
         let is_finished = statuses.values().all(|status| status.wait.is_none());
+        if !is_finished
+            && let Err(error) = client.open_feed(lsn).resolve_epoch().await
+            && error.get_code() == Some(ErrorCode::Diverged)
+        {
+            bail!(
+                "the purge at LSN {lsn} is not in this history; delete and purge again ({error})"
+            );
+        }
         if is_finished || start_time.elapsed() >= options.timeout {
             break is_finished;
         }

@@ -176,6 +176,37 @@ fn purge_of_a_dropped_column_waits_for_an_older_import() {
 }
 
 #[test]
+fn import_that_keeps_a_newer_row_logs_no_purged_column() {
+    let primary = Node::create_primary("");
+    let mut connection = primary.connect();
+    connection.execute_for_number(&format!("COMMIT - PUT t a 1 s {}", generate_secret("a")));
+    connection.execute_for_number("COMMIT - INCR t a n 1");
+    connection.execute_for_number("TABLE.DROPCOLUMN - t s");
+    let import_id = connection.execute_for_number("IMPORT.BEGIN");
+    connection.execute(&format!(
+        "IMPORT.PART {import_id} 0 KEEPNEWER t a 0 PUT t a 0"
+    ));
+    run_purge(&primary, "t").expect_status(0);
+    connection.execute_for_number(&format!("COMMIT - IMPORT {import_id} 1"));
+    connection.execute_for_number("DB.CHECKPOINT");
+    assert!(!has_secret(&primary, "store", "a"));
+    assert_contains(&connection.execute("READ GET t a"), "[n 1]");
+}
+
+#[test]
+fn purge_of_a_dropped_table_removes_its_returned_values() {
+    let primary = Node::create_primary("--commit-id-retention 500ms");
+    let mut connection = primary.connect();
+    let secret = generate_secret("a");
+    connection.execute(&format!("COMMIT id PUT t a 1 s {secret} RETURN t a 1 s"));
+    connection.execute_for_number("TABLE.DROP - t");
+    connection.execute_for_number("DB.CHECKPOINT");
+    assert!(has_secret(&primary, "store", "a"));
+    run_purge(&primary, "t").expect_status(0);
+    assert!(!has_secret(&primary, "store", "a"));
+}
+
+#[test]
 fn log_max_age_keeps_the_frames_of_an_open_import_and_recycles_no_segment() {
     let mut primary = Node::create_primary("--log-max-age 500ms --log-retention-time 1h");
     let mut connection = primary.connect();

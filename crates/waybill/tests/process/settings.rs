@@ -226,7 +226,7 @@ fn config_get_shows_given_default_and_computed_values() {
         ),
         (
             "log-*",
-            "[log-format text log-level info log-retention 4096MiB log-retention-time 2m]",
+            "[log-format text log-level info log-max-age  log-retention 4096MiB log-retention-time 2m]",
         ),
         (
             "http-allow-host zone",

@@ -14,8 +14,10 @@ use super::{Conflict, Guard, InsertGuards, KeySet, PartInserts};
 use crate::commit::Span;
 use crate::commit::batch::{RowDemand, RowSlot};
 use crate::commit::recent_writes::RecentWrites;
+use crate::format::patch::patch_row;
 use crate::format::reader::get_row_version;
 use crate::format::record::Record;
+use crate::format::trailer::split_trailer;
 use crate::{Catalog, View};
 
 /// Limit on the newer rows of one import, as on the after-images of a commit.
@@ -82,6 +84,21 @@ impl NewerRows {
 
     fn iter_records(&self) -> impl Iterator<Item = (TableId, &[u8], Option<&[u8]>)> {
         (self.images.iter()).map(|((table, key), row)| (*table, &**key, row.as_deref()))
+    }
+
+    /// Makes the images fit for the log, which has neither trailers nor values that a purge has removed.
+    fn remove_hidden_columns(&mut self, catalog: &Catalog) {
+        for ((table, _), image) in &mut self.images {
+            if let Some((row, table)) = image.as_mut().zip(catalog.get_table(*table)) {
+                let (nulls, mut output) = (table.get_dropped_ids().iter(), Vec::new());
+                patch_row(
+                    split_trailer(row).0,
+                    nulls.map(|&id| (id, None)),
+                    &mut output,
+                );
+                *row = output.into();
+            }
+        }
     }
 
     /// Returns the records of the rows.
@@ -270,6 +287,13 @@ impl InsertGuards {
             if checks.ranges.get(&table).is_some_and(&is_affected) {
                 conflict.get_or_insert(Conflict::ChangedTable(table, cause));
             }
+        }
+    }
+
+    /// Must precede [`Self::get_newer_rows`].
+    pub fn prepare_newer_rows(&mut self, import_id: Lsn, catalog: &Catalog) {
+        if let Some(guard) = self.guards.get_mut(&import_id) {
+            guard.checks.newer_rows.remove_hidden_columns(catalog);
         }
     }
 

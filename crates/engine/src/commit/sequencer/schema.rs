@@ -73,9 +73,9 @@ impl Sequencer {
     }
 
     fn prepare_purge(&mut self, input: &SequencerInput<'_>, id: TableId) -> Result<(), Error> {
-        let table = self.catalog.get_table(id).expect("the purge was planned");
         // Its `FILL` of a dropped column would change a version only on the nodes that have purged that.
         if let Some(import_id) = self.imports.find_oldest_import()
+            && let Some(table) = self.catalog.get_table(id)
             && !table.get_dropped_ids().is_empty()
             && import_id < table.get_columns_version()
         {

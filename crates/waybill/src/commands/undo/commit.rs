@@ -11,7 +11,7 @@ use waybill_protocol::{FeedCursor, FeedFilter, RECEIPT_TABLE};
 use waybill_transfer::read_next_page;
 
 use super::archive::{ArchivedPage, visit_pages};
-use super::plan::{BATCH_ROW_COUNT, Plan, TablePlan, read_rows};
+use super::plan::{BATCH_BYTES, BATCH_ROW_COUNT, Plan, TablePlan, measure_row, read_rows};
 use crate::archived_state::ArchivedState;
 
 /// With more keys, the old rows are fetched by shorter prefixes.
@@ -53,13 +53,25 @@ pub fn get_changed_key(change: &Change) -> Option<&[u8]> {
     }
 }
 
-fn get_version(change: &Change) -> Option<Lsn> {
+pub fn get_version(change: &Change) -> Option<Lsn> {
     match change {
         Change::Put { row, .. } | Change::PutIfAbsent { row, .. } | Change::Fill { row, .. } => {
             Some(row.version)
         }
         Change::Merge { version, .. } => Some(*version),
         _ => None,
+    }
+}
+
+fn measure_change(change: &Change) -> usize {
+    match change {
+        Change::Put { row, .. } | Change::PutIfAbsent { row, .. } | Change::Fill { row, .. } => {
+            measure_row(row)
+        }
+        Change::Merge { columns, .. } => (columns.iter().flat_map(|(_, value)| value))
+            .map(|it| it.len())
+            .sum(),
+        _ => 0,
     }
 }
 
@@ -193,18 +205,29 @@ async fn add_changed_rows(plan: &mut Plan, changes: &[Change]) -> Result<()> {
     let old_rows = &plan.old_state.client;
     let row_changes = changes.iter();
     let row_changes = Vec::from_iter(row_changes.filter_map(|it| Some((it, get_changed_key(it)?))));
-    for batch in row_changes.chunks(BATCH_ROW_COUNT) {
+    // The lengths of the old rows are not known yet, so each batch is sized by the previous one.
+    let (mut remaining, mut batch_length) = (&row_changes[..], 1);
+    while let Some(batch @ [_, ..]) = remaining.split_off(..batch_length.min(remaining.len())) {
+        let mut batch_bytes = 1;
         let keys = batch.iter().map(|&(change, key)| (change.get_table(), key));
         for (&(change, key), old_row) in batch.iter().zip(read_rows(old_rows, keys).await?) {
+            let old_length = old_row.as_ref().map_or(0, measure_row);
+            batch_bytes += old_length;
             if changes_values(change, old_row.as_ref()) {
                 let versions = [get_version(change), old_row.map(|row| row.version)];
                 let table = plan.tables.get_mut(change.get_table());
-                (table.context("the repository has changed")?).add_row(key, versions);
+                (table.context("the repository has changed")?).add_row(
+                    key,
+                    versions,
+                    old_length.max(measure_change(change)),
+                );
             }
         }
+        let max_length = BATCH_ROW_COUNT.min(4 * batch.len());
+        batch_length = (batch.len() * BATCH_BYTES / batch_bytes).clamp(1, max_length);
     }
     for change in changes {
-        let scan = Scan::new(change.get_table(), BATCH_ROW_COUNT);
+        let scan = Scan::new(change.get_table(), 1);
         let (scan, before_lsn) = match change {
             Change::DeleteRange { from, before, .. } => {
                 (scan.start_at(from).end_before(before), Lsn::MAX)
@@ -219,7 +242,8 @@ async fn add_changed_rows(plan: &mut Plan, changes: &[Change]) -> Result<()> {
         while let Some(page) = read_next_page(&mut pages).await? {
             page.visit_rows(|row| {
                 if row.version < before_lsn {
-                    table.add_row(row.key, [None, Some(row.version)]);
+                    let length = row.columns.iter().map(|(_, value)| value.len()).sum();
+                    table.add_row(row.key, [None, Some(row.version)], length);
                 }
                 anyhow::Ok(())
             })?;

@@ -1,6 +1,7 @@
 //! Follows the commits after the reverted one. The rows alone do not show that an absent one was deleted
 //! again, or what became of a column.
 
+use std::collections::HashMap;
 use std::ops::Bound::{Excluded, Included};
 use std::ops::ControlFlow;
 use std::time::Duration;
@@ -11,8 +12,8 @@ use waybill_client::{Change, ChangeFeed, Client, ErrorCode, FeedTransaction, Lsn
 use waybill_protocol::{FeedCursor, FeedFilter};
 
 use super::archive::{ArchivedPage, visit_pages};
-use super::commit::{ArchivedCommit, get_changed_key};
-use super::plan::{Plan, PlannedRow, Reason, TablePlan, Verdict};
+use super::commit::{ArchivedCommit, get_changed_key, get_version};
+use super::plan::{Plan, PlannedRow, Reason, TablePlan, Verdict, parse_undone_lsn};
 
 const WAIT_TIMEOUT: Duration = Duration::from_millis(20);
 /// The limit of `FEED.READ`.
@@ -27,6 +28,8 @@ pub struct LaterChanges<'a> {
     lsn: Lsn,
     feed: ChangeFeed,
     earlier_undo_lsn: Option<Lsn>,
+    /// For each undo, the commit that it stands for and the one that it cancels.
+    undos: HashMap<Lsn, (Lsn, Option<Lsn>)>,
 }
 
 fn open_feed(client: &Client, filters: &[(&str, &[u8])], cursor: &str) -> ChangeFeed {
@@ -48,6 +51,7 @@ impl<'a> LaterChanges<'a> {
             filters,
             lsn: commit.lsn,
             earlier_undo_lsn: None,
+            undos: HashMap::new(),
         }
     }
 
@@ -111,16 +115,25 @@ impl<'a> LaterChanges<'a> {
     }
 
     fn apply_transactions(&mut self, page: &[FeedTransaction], max_lsn: Lsn, plan: &mut Plan) {
-        let id_prefix = plan.format_id_prefix();
         for transaction in page.iter().take_while(|it| it.lsn <= max_lsn) {
-            if (transaction.id.as_ref()).is_some_and(|id| id.starts_with(id_prefix.as_bytes())) {
+            let undone_lsn = transaction.id.as_deref().and_then(parse_undone_lsn);
+            if undone_lsn == Some(plan.lsn) {
                 self.earlier_undo_lsn = Some(transaction.lsn);
+            }
+            let mut lsns = (transaction.lsn, undone_lsn);
+            if let Some(undone_lsn) = undone_lsn {
+                // The undo of an undo repeats the commit that was cancelled.
+                if let Some(&(lsn, Some(cancelled_lsn))) = self.undos.get(&undone_lsn) {
+                    lsns = (cancelled_lsn, Some(lsn));
+                }
+                self.undos.insert(transaction.lsn, lsns);
+                (plan.versions).extend(transaction.changes.iter().filter_map(get_version));
             }
             for change in &transaction.changes {
                 // A table that has replaced a dropped one is another table.
                 let table = plan.tables.get_mut(change.get_table());
                 if let Some(table) = table.filter(|table| !table.is_dropped) {
-                    plan.has_outdated_verdicts |= apply_change(table, change);
+                    plan.has_outdated_verdicts |= apply_change(table, change, lsns);
                 }
             }
             if transaction.is_complete {
@@ -131,7 +144,11 @@ impl<'a> LaterChanges<'a> {
 }
 
 /// Returns whether the verdicts must be decided again.
-fn apply_change(table: &mut TablePlan, change: &Change) -> bool {
+fn apply_change(
+    table: &mut TablePlan,
+    change: &Change,
+    (lsn, undone_lsn): (Lsn, Option<Lsn>),
+) -> bool {
     let is_reverted = |row: &PlannedRow| matches!(row.verdict, Verdict::Revert { .. });
     let mut record_write = |key: &[u8], row: &mut PlannedRow| {
         if let Verdict::Revert { version: 0, .. } = row.verdict {
@@ -140,12 +157,15 @@ fn apply_change(table: &mut TablePlan, change: &Change) -> bool {
         if is_reverted(row) {
             row.verdict = Verdict::Conflict(Reason::Written);
         }
-        row.is_written_later = true;
+        row.later_writes.record_write(lsn, undone_lsn);
     };
     match (change, get_changed_key(change)) {
         // Only the row shows whether these have changed it.
         (Change::PutIfAbsent { .. } | Change::Fill { .. }, Some(key)) => {
-            return table.rows.get(key).is_some_and(is_reverted);
+            return table.rows.get_mut(key).is_some_and(|row| {
+                row.later_writes.is_incomplete = true;
+                is_reverted(row)
+            });
         }
         (_, Some(key)) => _ = table.rows.get_mut(key).map(|row| record_write(key, row)),
         (Change::DeleteRange { from, before, .. }, _) => {

@@ -103,16 +103,16 @@ async fn undo_commit(options: &Options) -> Result<()> {
     print_rows(&client, &plan, is_listed).await?;
     let counts = plan.count_rows();
     match later_changes.get_earlier_undo_lsn() {
-        Some(undo_lsn) if counts.revert_count == 0 => {
-            let report = format_args!("LSN {lsn} was already undone at LSN {undo_lsn}");
-            print_report(io::stderr(), report);
-        }
         _ if counts.conflict_count > 0 && !options.skip_conflicts => bail!(
             "nothing was changed, because the listed rows conflict with later commits ({}); \
              --skip-conflicts reverts the others ({})",
             counts.conflict_count,
             counts.revert_count
         ),
+        Some(undo_lsn) if counts.revert_count == 0 && counts.unchanged_count > 0 => {
+            let report = format_args!("LSN {lsn} was already undone at LSN {undo_lsn}: {counts}");
+            print_report(io::stderr(), report);
+        }
         _ if options.dry_run => print_report(io::stderr(), format_args!("dry run: {counts}")),
         _ => print_report(io::stderr(), format_args!("nothing was changed: {counts}")),
     }
@@ -148,6 +148,13 @@ async fn run_attempts(
         match submit_plan(client, plan, later_changes, strategy).await {
             Ok(Some(lsn)) => return Ok(Some(lsn)),
             Ok(None) => {}
+            // The verdicts have not found this duplicate, also after the first such failure.
+            Err(error) if [&error, &last_error].into_iter().all(is_duplicate) => {
+                return Err(error.context(
+                    "nothing was changed, because of a duplicate in an index that is still building \
+                     or that this user cannot read whole; run the undo later, or with READ on the table",
+                ));
+            }
             Err(error) if error.downcast_ref().is_some_and(is_worth_retrying) => {
                 tracing::warn!("attempt {} has failed: {error}", attempt + 1);
                 last_error = error;
@@ -158,6 +165,11 @@ async fn run_attempts(
     Err(last_error.context(format!(
         "the undo has failed {MAX_ATTEMPT_COUNT} times; it can be run again"
     )))
+}
+
+fn is_duplicate(error: &anyhow::Error) -> bool {
+    error.downcast_ref().and_then(Error::get_code) == Some(ErrorCode::Conflict)
+        && error.to_string().contains("in the unique index")
 }
 
 /// An attempt with an unknown outcome is safe to repeat, because the versions that it checks are gone

@@ -10,6 +10,8 @@ use waybill_client::{Client, ColumnValue, Lsn, Query, Row, TableDefinition};
 use crate::archived_state::ArchivedState;
 
 pub const BATCH_ROW_COUNT: usize = 1000;
+/// A batch takes no further row once their values have this length.
+pub const BATCH_BYTES: usize = 1 << 20;
 /// The nodes read the next batches while one is processed.
 const MAX_PENDING_BATCH_COUNT: usize = 3;
 
@@ -35,10 +37,41 @@ pub enum Reason {
     TableDropped,
 }
 
+/// The later commits that have written a row, without those that an undo has cancelled.
+#[derive(Default)]
+pub struct LaterWrites {
+    /// Oldest first.
+    lsns: Vec<Lsn>,
+    /// Whether some are missing in `lsns`, so that no undo proves the row to be as the commit has left it.
+    pub is_incomplete: bool,
+}
+
+impl LaterWrites {
+    const MAX_LSN_COUNT: usize = 8;
+
+    /// Records a write by the commit at `lsn`, which may be the undo of the one at `undone_lsn`.
+    pub fn record_write(&mut self, lsn: Lsn, undone_lsn: Option<Lsn>) {
+        let last_lsn = self.lsns.last().copied();
+        if last_lsn.is_some() && last_lsn == undone_lsn && !self.is_incomplete {
+            self.lsns.pop();
+        } else if self.lsns.len() == Self::MAX_LSN_COUNT {
+            self.is_incomplete = true;
+        } else if last_lsn != Some(lsn) {
+            self.lsns.push(lsn);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lsns.is_empty()
+    }
+}
+
 pub struct PlannedRow {
     /// The lowest version that the row had before or through the commit.
     pub min_version: Lsn,
-    pub is_written_later: bool,
+    pub later_writes: LaterWrites,
+    /// The length of its old values, or of those that the commit has written if that is more.
+    length: usize,
     pub verdict: Verdict,
 }
 
@@ -68,12 +101,14 @@ impl TablePlan {
         }
     }
 
-    pub fn add_row(&mut self, key: &[u8], versions: [Option<Lsn>; 2]) {
+    pub fn add_row(&mut self, key: &[u8], versions: [Option<Lsn>; 2], length: usize) {
         let row = self.rows.entry(key.into()).or_insert(PlannedRow {
             min_version: Lsn::MAX,
-            is_written_later: false,
+            later_writes: LaterWrites::default(),
+            length: 0,
             verdict: Verdict::Unchanged,
         });
+        row.length = row.length.max(length);
         row.min_version = (versions.into_iter().flatten()).fold(row.min_version, Lsn::min);
     }
 
@@ -102,8 +137,20 @@ impl TablePlan {
 
     fn list_batches(&self, is_selected: impl Fn(Verdict) -> bool) -> Vec<Vec<&[u8]>> {
         let rows = self.rows.iter().filter(|(_, row)| is_selected(row.verdict));
-        let keys = Vec::from_iter(rows.map(|(key, _)| &**key));
-        keys.chunks(BATCH_ROW_COUNT).map(Vec::from).collect()
+        let (mut batches, mut batch_bytes) = (Vec::<Vec<&[u8]>>::new(), 0);
+        for (key, row) in rows {
+            match batches.last_mut() {
+                Some(keys) if keys.len() < BATCH_ROW_COUNT && batch_bytes < BATCH_BYTES => {
+                    keys.push(key);
+                    batch_bytes += row.length;
+                }
+                _ => {
+                    batches.push(vec![key]);
+                    batch_bytes = row.length;
+                }
+            }
+        }
+        batches
     }
 
     /// Returns the row of each of `keys` in the database of `client`.
@@ -117,7 +164,7 @@ pub struct Plan {
     pub lsn: Lsn,
     pub old_state: ArchivedState,
     pub tables: BTreeMap<String, TablePlan>,
-    /// The versions that the commit has given to rows. No other commit has any of them.
+    /// The versions that the commit, or a later undo, has given to rows. No other commit has any of them.
     pub versions: HashSet<Lsn>,
     /// The size of the keys and old values of the rows to revert.
     pub revert_bytes: usize,
@@ -130,7 +177,7 @@ pub struct RowCounts {
     pub revert_count: u64,
     pub conflict_count: u64,
     deletion_count: u64,
-    unchanged_count: u64,
+    pub unchanged_count: u64,
 }
 
 impl fmt::Display for RowCounts {
@@ -182,6 +229,22 @@ impl Plan {
     pub fn format_id_prefix(&self) -> String {
         format!("undo-{}-", self.lsn)
     }
+}
+
+/// Returns the LSN that the commit with `id` has undone.
+pub fn parse_undone_lsn(id: &[u8]) -> Option<Lsn> {
+    let (lsn, _) = str::from_utf8(id.strip_prefix(b"undo-")?)
+        .ok()?
+        .split_once('-')?;
+    lsn.parse().ok()
+}
+
+/// Returns the length of the names and the values of `row`.
+pub fn measure_row(row: &Row) -> usize {
+    (row.columns
+        .iter()
+        .map(|(name, value)| name.len() + value.len()))
+    .sum()
 }
 
 /// Returns the row of each table and key.

@@ -1,6 +1,6 @@
 //! Writes the old rows, as one import whose parts guard each of them.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures_util::TryStreamExt;
 use waybill_client::{Client, ExpectedVersion, Import, Lsn, Transaction};
 
@@ -9,6 +9,8 @@ use super::plan::{Plan, Verdict};
 
 /// Up to this size, the rows are operations of the import's commit, and its parts hold only the guards.
 const MAX_DIRECT_BYTES: usize = 256 << 10;
+/// Leaves room in one request for the id and the import.
+const MAX_OPERATION_BYTES: usize = (16 << 20) - 1024;
 
 #[derive(Clone, Copy)]
 pub struct Strategy {
@@ -79,6 +81,11 @@ async fn stage_rows(
                     Some(row) => output.put(name, key, &table.list_old_values(row)),
                     None => output.delete(name, key),
                 };
+                ensure!(
+                    operations.get_length() <= MAX_OPERATION_BYTES,
+                    "nothing was changed: the rows that must exchange values of a unique index exceed \
+                     16 MiB; drop that index, run the undo again, and create the index anew"
+                );
                 import.append(&part).await?;
             }
         }

@@ -1,6 +1,6 @@
 //! Decides for each changed row whether it can be reverted, from its old and its current state.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::Result;
 use futures_util::TryStreamExt;
@@ -9,7 +9,9 @@ use waybill_client::{
     Client, ColumnValue, ErrorCode, Find, IndexDescription, IndexState, Lsn, Query, Row,
 };
 
-use super::plan::{Plan, PlannedRow, Reason, TablePlan, Verdict};
+use xxhash_rust::xxh3::Xxh3;
+
+use super::plan::{Plan, PlannedRow, Reason, TablePlan, Verdict, measure_row};
 
 type Values<'a> = [(&'a str, ColumnValue<'a>)];
 
@@ -41,6 +43,9 @@ async fn decide_table(
     let (mut verdicts, mut planned_rows) = (Vec::new(), table.rows.values());
     // By the key of a row, the positions of the rows that need one of its unique values.
     let mut claims = BTreeMap::<Vec<u8>, Vec<usize>>::new();
+    // An index that is newer than the old rows can have duplicates among them.
+    let (mut future_owners, mut duplicates) = (HashMap::new(), Vec::new());
+    let mut can_find_owners = true;
     let read_both = async |keys: &[&[u8]]| {
         try_join(
             table.read_rows(old_client, keys),
@@ -58,12 +63,31 @@ async fn decide_table(
             let images = (old_values.as_deref(), row.as_ref());
             let verdict = decide_row(table, planned, images, commit_versions);
             if let Verdict::Revert { .. } = verdict {
-                let old_columns = old_row.iter().flat_map(|row| &row.columns);
-                let value_bytes = old_columns.map(|(name, value)| name.len() + value.len());
-                *revert_bytes += key.len() + value_bytes.sum::<usize>();
-                for query in (indexes.iter()).filter_map(|it| build_owner_query(it, images)) {
-                    owner_queries.push(query);
-                    claimants.push(verdicts.len());
+                *revert_bytes += key.len() + old_row.as_ref().map_or(0, measure_row);
+                let position = verdicts.len();
+                for index in &indexes {
+                    let Some(columns) = select_values(index, images.0) else {
+                        continue;
+                    };
+                    let is_owner = images
+                        .1
+                        .is_some_and(|row| columns.iter().all(|&it| has_value(row, it)));
+                    let values = Vec::from_iter(columns.into_iter().map(|(_, value)| value));
+                    let owner = future_owners
+                        .entry(hash_values(index, &values))
+                        .or_insert(position);
+                    if *owner != position {
+                        duplicates.push(if is_owner {
+                            std::mem::replace(owner, position)
+                        } else {
+                            position
+                        });
+                    }
+                    if !is_owner && can_find_owners {
+                        let find = Find::new(&index.table).with_index(&index.name, &values);
+                        owner_queries.push(Query::find(&find.with_columns(&[]), 1));
+                        claimants.push(position);
+                    }
                 }
             }
             verdicts.push(verdict);
@@ -73,7 +97,9 @@ async fn decide_table(
         }
         match client.read(&owner_queries).await {
             // The commit then names a duplicate.
-            Err(error) if error.get_code() == Some(ErrorCode::NoPermission) => indexes.clear(),
+            Err(error) if error.get_code() == Some(ErrorCode::NoPermission) => {
+                can_find_owners = false
+            }
             reply => {
                 for (owners, claimant) in reply?.results.into_iter().zip(claimants) {
                     for owner in owners {
@@ -82,6 +108,9 @@ async fn decide_table(
                 }
             }
         }
+    }
+    for position in duplicates {
+        verdicts[position] = Verdict::Conflict(Reason::Duplicate);
     }
     resolve_claims(table, &mut verdicts, claims);
     Ok(verdicts)
@@ -107,7 +136,7 @@ fn decide_row(
         {
             return Verdict::Unchanged;
         }
-        _ if planned.is_written_later => return Verdict::Conflict(Reason::Written),
+        _ if !planned.later_writes.is_empty() => return Verdict::Conflict(Reason::Written),
         (_, Some(row)) if commit_versions.contains(&row.version) => row.version,
         (_, Some(_)) => return Verdict::Conflict(Reason::Written),
         _ if planned.min_version < table.expiry_lsn => return Verdict::Conflict(Reason::Expired),
@@ -120,19 +149,24 @@ fn decide_row(
     }
 }
 
-/// Returns the query for the row that has the old values in `index`, unless that is the row itself.
-fn build_owner_query(
+/// Returns those of `values` that `index` has, unless one of them is null.
+fn select_values<'a>(
     index: &IndexDescription,
-    (old_values, row): (Option<&Values<'_>>, Option<&Row>),
-) -> Option<Query> {
-    let find_value = |name: &String| old_values?.iter().find(|value| value.0 == name).copied();
-    let columns = (index.columns.iter().map(find_value)).collect::<Option<Vec<_>>>()?;
-    if row.is_some_and(|row| columns.iter().all(|&column| has_value(row, column))) {
-        return None;
+    values: Option<&Values<'a>>,
+) -> Option<Vec<(&'a str, ColumnValue<'a>)>> {
+    let find_value = |name: &String| values?.iter().find(|value| value.0 == name).copied();
+    index.columns.iter().map(find_value).collect()
+}
+
+fn hash_values(index: &IndexDescription, values: &[ColumnValue<'_>]) -> u128 {
+    let mut hasher = Xxh3::new();
+    for value in values.iter().chain([&index.name.as_str().into()]) {
+        value.with_text(|text| {
+            hasher.update(&text.len().to_le_bytes());
+            hasher.update(text);
+        });
     }
-    let values = Vec::from_iter(columns.into_iter().map(|(_, value)| value));
-    let find = Find::new(&index.table).with_index(&index.name, &values);
-    Some(Query::find(&find.with_columns(&[]), 1))
+    hasher.digest128()
 }
 
 /// A row gets a unique value back only if the row that has it now is reverted too.

@@ -112,7 +112,8 @@ fn untouched_rows_return_and_later_writes_are_listed_and_kept() {
     let expected = "key,n,s\na1,800,x\na2,-100,\na5,800,x\nb,800,x\n";
     assert_eq!(fixture.export("t"), expected);
     let digest = connection.get_digest();
-    let second_run = fixture.undo(bad_lsn, "").expect_status(0);
+    fixture.undo(bad_lsn, "").expect_status(1);
+    let second_run = fixture.undo(bad_lsn, "--skip-conflicts").expect_status(0);
     assert_contains(&second_run.stderr, "was already undone at LSN");
     assert_eq!(connection.get_digest(), digest);
 }
@@ -198,6 +199,50 @@ fn unique_values_move_back_unless_a_lasting_row_has_them() {
         assert_eq!(rows.lines().count(), 5 + filler_count);
         fixture.primary.connect().get_digest();
     }
+}
+
+#[test]
+fn commits_are_undone_newest_first_and_an_undo_is_undone_too() {
+    let fixture = Fixture::start("");
+    let first_lsn = fixture.commit(&["COMMIT - PUT t a 1 n 1", "COMMIT - INCR t a n 1"]);
+    let second_lsn = fixture.commit(&["COMMIT - DELETE t a"]);
+    let undo = |lsn, expected_rows: &str| {
+        let stderr = fixture.undo(lsn, "").expect_status(0).stderr;
+        assert_eq!(fixture.export("t"), format!("key,n,s\n{expected_rows}"));
+        fixture.commit(&[]);
+        let (_, rest) = stderr.rsplit_once(" at LSN ").unwrap();
+        rest.split(':').next().unwrap().parse::<u64>().unwrap()
+    };
+    fixture.undo(first_lsn, "").expect_status(1);
+    let undo_lsn = undo(second_lsn, "a,2,\n");
+    undo(undo_lsn, "");
+    undo(second_lsn, "a,2,\n");
+    undo(first_lsn, "a,1,\n");
+
+    let bad_lsn = fixture.commit(&["COMMIT - DELETE t a"]);
+    fixture.commit(&[&format!("COMMIT undo-{bad_lsn}-x PUT t a 0")]);
+    let output = fixture.undo(bad_lsn, "").expect_status(1);
+    assert_eq!(list_lines(&output), ["a written"]);
+}
+
+#[test]
+fn old_rows_that_are_duplicates_in_a_later_index_are_listed() {
+    let fixture = Fixture::start("");
+    let bad_lsn = fixture.commit(&[
+        "COMMIT - PUT t a 1 n 1 PUT t b 1 n 1 PUT t c 1 n 2 PUT t d 1 n 2",
+        "COMMIT - DELETERANGE t a d UPDATE t d 1 s x",
+    ]);
+    fixture.commit(&["INDEX.CREATE - t by_n 1 n UNIQUE"]);
+    wait_until("the index is ready", || {
+        fixture
+            .primary
+            .connect()
+            .execute("INDEX.LIST")
+            .contains("ready")
+    });
+    let output = fixture.undo(bad_lsn, "--skip-conflicts").expect_status(0);
+    assert_eq!(list_lines(&output), ["b duplicate", "c duplicate"]);
+    assert_eq!(fixture.export("t"), "key,n,s\na,1,\nd,2,\n");
 }
 
 #[test]

@@ -107,6 +107,7 @@ const REQUESTS: &[(&str, Need)] = &[
     ),
     ("TABLE.RENAMECOLUMN - t absent other", WholeTable("MANAGE")),
     ("TABLE.DROPCOLUMN - t absent", WholeTable("MANAGE")),
+    ("TABLE.PURGE t PREFIX a/", WholeTable("MANAGE")),
     ("TABLE.DROP - VERSION 0 t", WholeTable("MANAGE")),
     ("TABLE.EXPIRE - t BEFORE 1", WholeTable("MANAGE")),
     (
@@ -147,6 +148,7 @@ const REQUESTS: &[(&str, Need)] = &[
     ("DB.DIGESTRANGE 1 t a b", Admin),
     ("DB.PIN 1", Admin),
     ("DB.CHECKPOINT", Admin),
+    ("PURGE.STATUS", Admin),
     ("REPAIR.READ 1 a", Admin),
     ("CACHE.QUERIES 0", Admin),
     ("CLIENT LIST", Admin),
