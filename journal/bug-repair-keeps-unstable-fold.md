@@ -1,6 +1,6 @@
 # A repaired row that changed later
 
-**Fixed.** The simulation's mode `repairs` found it in 1 of 400 seeds, and after a first fix again in 1 of about 1,000. A row lost all columns but those of its last patch, some steps after a repair that had found nothing to correct.
+**Fixed.** The simulation's mode `repairs` found it in 1 of 400 seeds, and after a first fix again in one seed of a run that was stopped after 100 s. A row lost all columns but those of its last patch, some steps after a repair that had found nothing to correct.
 
 ## Cause
 
@@ -23,3 +23,4 @@ In both seeds the base was older than an expiry, and the lost entry was the patc
 The cost is that rows with stacked import operands in the lost range come from the peer even if they are intact.
 
 The tests are in `table_repair/strict_merger.rs`. In the first seed, using the strict fold for that one repair alone added the missing correction, and the run passed.
+With the final fix, the second seed and 423 fresh seeds of the workload `operands`, which had both failures, pass.

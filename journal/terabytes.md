@@ -103,6 +103,7 @@ Its log had to move off btrfs, whose syncs had held it to 0.5 million. Write amp
 
 In a cgroup of 3.1 GB, on that busy machine, the node started in 1.9 s with 55 runs, and peaked at 1,688 MiB. It took 40,000 commits/s of `--mix recent` (p50 11 ms, p99 481 ms) and
 36,400 reads/s (7.9 and 81 ms), and refused 178,000 reads, most of them in 20 s of warm-up. Killed under that load, it served again after 2.8 s. No answer was wrong, and the counters matched the acknowledged commits.
+Afterwards 100,000 random histories were compared row by row, and a digest counted 120,000,000 shipments and 2,883,320,714 events: the loaded ones and one for each of the 3,320,714 commits.
 Each cold block costs a read and a decompression of 128 KiB there, so the latencies say little about a real disk.
 
 ### Export
