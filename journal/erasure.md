@@ -12,7 +12,7 @@ Each of these would have outlived a plain "merge all runs".
 | Spare table files | A busy node keeps them for reuse. A new file in such space has the old bytes until it is finished | No spares during a purge, which ends only when every older file is listed or removed |
 | Files that a snapshot or a backup holds | | The same condition |
 | `manifest.base` | It has sampled keys, and an index's keys are values | Removed at the end |
-| Stale index entries | A sweep only samples rows that are not in memory | A new accuracy forces one complete sweep. Dropping them locally would have given the nodes different entries |
+| Stale index entries | A sweep only samples rows that are not in memory | A new accuracy forces one complete sweep. At first each purge restarted that sweep, so one purge a second let none of them end (a tester found it); now a running sweep ends for the earlier commands. Dropping them locally would have given the nodes different entries |
 | Returned values of commit ids | Ids age only while commits are acknowledged, so never on an idle database | The purge waits for their expiry. `waybill purge` sends empty commits; the server sending them would have weakened the promise to clients that are cut off |
 | Dropped columns | No merge filters them | The purge does. An open import's `FILL` of such a column would then change a version on some nodes only, so the command waits for older imports |
 | Recycled log segments | The old frames stay behind the new ones | No recycling with `--log-max-age` |

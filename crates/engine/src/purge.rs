@@ -28,7 +28,8 @@ pub struct PurgeStatus {
 
 #[derive(Default)]
 pub(crate) struct Purges {
-    running: BTreeMap<TableId, (PendingPurge, Arc<Purge>)>,
+    /// Each with the last command that it serves.
+    running: BTreeMap<TableId, (PendingPurge, Lsn, Arc<Purge>)>,
     /// The finished ones that the durable checkpoint still lists.
     finished: Vec<PendingPurge>,
     /// A checkpoint was requested when the view had this LSN.
@@ -71,7 +72,10 @@ impl Database {
                 continue;
             }
             let expiry_lsn = state.commit_ids.expiry_lsn;
-            if let Some(wait) = self.find_precondition(pending, &state.catalog, expiry_lsn)? {
+            let wait = self.find_precondition(pending, &state.catalog, expiry_lsn)?;
+            // Only the later commands of an index may need another sweep.
+            let served_lsn = wait.map_or(pending.last_lsn, |_| pending.swept_lsn);
+            if let Some(wait) = wait.filter(|_| served_lsn < pending.first_lsn) {
                 waits.push((pending.first_lsn, wait));
                 let (view, expiry_lsn) = (self.get_view(), self.commit_ids.get_expiry_lsn());
                 if purges.requested_lsn <= state.commit_lsn
@@ -86,16 +90,20 @@ impl Database {
             self.store.set_expiry_lsn(expiry_lsn);
             let filter = create_row_filter(pending);
             let purge = (self.store).begin_purge(pending.table_id, &pending.prefix, filter);
-            (purges.running).insert(pending.table_id, (pending.clone(), purge));
+            (purges.running).insert(pending.table_id, (pending.clone(), served_lsn, purge));
             self.signals.wake_stage(Stage::Compact);
         }
-        for (pending, purge) in Vec::from_iter(purges.running.values().cloned()) {
+        for (pending, last_lsn, purge) in Vec::from_iter(purges.running.values().cloned()) {
             let wait = match self.store.advance_purge(&purge)? {
                 Some(PurgeWait::Start) => "merges",
                 Some(PurgeWait::Rewrite) => "rewrite",
                 Some(PurgeWait::Readers) => "readers",
                 None => {
-                    (self.pipeline.applier.lock().replayer).remove_finished_purge(&pending);
+                    let served = PendingPurge {
+                        last_lsn,
+                        ..pending.clone()
+                    };
+                    (self.pipeline.applier.lock().replayer).remove_finished_purge(&served);
                     self.signals.wake_stage(Stage::Apply);
                     purges.running.remove(&pending.table_id);
                     purges.finished.push(pending);

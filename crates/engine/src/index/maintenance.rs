@@ -108,6 +108,13 @@ impl IndexMaintenance {
     ) -> Option<(&'a Table, &'a Index, Vec<u8>)> {
         let catalog = view.get_schema();
         self.pacings.retain(|&id, _| catalog.has_index(id));
+        for (&id, pacing) in &mut self.pacings {
+            // A purge waits for that sweep.
+            if (catalog.get_index(id)).is_some_and(|it| it.1.status.accuracy == Accuracy::Unpurged)
+            {
+                pacing.resume_time = pacing.resume_time.min(now + MIN_PAUSE);
+            }
+        }
         let find_start_key = |index: &'a Index| match self.pacings.get(&index.id) {
             Some(pacing) if pacing.resume_time > now => None,
             Some(pacing) if pacing.pending.len() >= MAX_PENDING_BUILD_STEP_COUNT => None,

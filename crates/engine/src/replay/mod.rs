@@ -453,6 +453,12 @@ impl Replayer {
     }
 
     fn apply_schema_change(&mut self, change: &SchemaChange, lsn: Lsn) -> Result<(), FormatError> {
+        if let SchemaChange::SetIndexStatus(id, status) = change
+            && let Some((_, index)) = self.state.catalog.get_index(*id)
+        {
+            let statuses = [&index.status, status];
+            self.have_purges_changed |= self.state.purges.record_index_status(*id, statuses);
+        }
         let removed_indexes = self.state.catalog.list_removed_indexes(change);
         Arc::make_mut(&mut self.state.catalog).apply_change(change, lsn)?;
         removed_indexes

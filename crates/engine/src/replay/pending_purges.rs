@@ -7,6 +7,7 @@ use waybill_wal::Lsn;
 
 use crate::Table;
 use crate::commit_ids::RETURN_TABLE;
+use crate::index::{Accuracy, IndexStatus};
 
 /// With more pending prefixes, the whole table is purged.
 const MAX_PREFIX_COUNT: usize = 64;
@@ -26,6 +27,11 @@ pub struct PendingPurge {
     /// The columns that were dropped by `last_lsn`.
     #[prost(uint32, repeated, tag = "5")]
     pub dropped_column_ids: Vec<u32>,
+    /// For an index: the last command before the start of the running sweep, and of the last complete one.
+    #[prost(uint64, tag = "6")]
+    pub sweeping_lsn: Lsn,
+    #[prost(uint64, tag = "7")]
+    pub swept_lsn: Lsn,
 }
 
 impl PendingPurge {
@@ -68,7 +74,28 @@ impl PendingPurges {
     fn add_purge(&mut self, mut purge: PendingPurge) {
         let covered = Vec::from_iter(self.0.extract_if(.., |it| purge.covers_keys_of(it)));
         purge.first_lsn = (covered.iter().map(|it| it.first_lsn)).fold(purge.first_lsn, Lsn::min);
+        if let [earlier] = &covered[..] {
+            (purge.sweeping_lsn, purge.swept_lsn) = (earlier.sweeping_lsn, earlier.swept_lsn);
+        }
         self.0.push(purge);
+    }
+
+    /// Records the next status of the index `id`. Returns whether a sweep for a purge has ended.
+    pub fn record_index_status(&mut self, id: TableId, [old, new]: [&IndexStatus; 2]) -> bool {
+        let purge = self.0.iter_mut().find(|purge| purge.table_id == id);
+        match (
+            purge.filter(|_| old.accuracy == Accuracy::Unpurged),
+            &old.sweep,
+            &new.sweep,
+        ) {
+            (Some(purge), None, Some(_)) => purge.sweeping_lsn = purge.last_lsn,
+            (Some(purge), Some(_), None) => {
+                purge.swept_lsn = purge.sweeping_lsn;
+                return true;
+            }
+            _ => {}
+        }
+        false
     }
 
     /// Removes the commands that `finished` has served.

@@ -227,6 +227,39 @@ fn sweep_is_not_exact_from_any_view_before_a_blind_change_of_several_tables() {
 }
 
 #[test]
+fn purge_ends_after_its_own_sweep_although_more_purges_follow() {
+    const ROW_COUNT: usize = 100;
+    let primary = create_primary();
+    primary.commit("INDEX.CREATE - t i 1 n");
+    let puts = (0..ROW_COUNT).map(|index| format!(" PUT t {index:03} 1 n {index}"));
+    primary.commit(&format!("COMMIT -{}", String::from_iter(puts)));
+    let mut purge_lsns = Vec::new();
+    // Each deleted row is behind the sweep that is running.
+    for index in 0..ROW_COUNT / 2 {
+        execute_alone(
+            &primary,
+            &format!("COMMIT - DELETERANGE t {index:03} {index:03}0"),
+        );
+        let _purge = primary.submit("TABLE.PURGE t");
+        run_pipeline(&primary);
+        purge_lsns.push(primary.database.get_view().get_lsn());
+        primary.clock.advance(1);
+        primary.run_stages(&[Stage::MaintainIndexes]);
+        run_pipeline(&primary);
+        let purged_lsn = primary.database.get_purge_status().purged_lsn;
+        let purged_count = purge_lsns.partition_point(|&lsn| lsn <= purged_lsn);
+        let view = primary.database.get_view();
+        let index_id = view.get_schema().find_table(b"t").unwrap().indexes[0].id;
+        let check_entry = |key: &[u8], _, _: &[u8]| {
+            assert!(key[9..] >= *format!("{purged_count:03}").as_bytes());
+            ControlFlow::Continue(())
+        };
+        (view.scan(index_id, ScanOptions::ALL, IoMode::Blocking, check_entry)).unwrap();
+    }
+    assert!(primary.database.get_purge_status().purged_lsn >= purge_lsns[1]);
+}
+
+#[test]
 fn sweep_continues_after_a_restart_and_remembers_a_blind_change_behind_it() {
     for (blind_change, expected) in [
         (None, (Accuracy::Exact, 0)),

@@ -27,7 +27,7 @@ pub(super) struct IndexLog {
     /// view that lacks a commit of an earlier epoch is refused anyway.
     blind_change_lsns: BTreeMap<TableId, Lsn>,
     may_have_waiting_index: bool,
-    /// A sweep from an earlier view may be missing rows that a purge must not miss.
+    /// A sweep that begins with an earlier view may miss entries that a purge must remove.
     purge_lsn: Lsn,
     /// The end of the log after the last step of a build or a sweep.
     step_end_lsn: Lsn,
@@ -180,7 +180,7 @@ impl Sequencer {
             let mut status = index.status.clone();
             status.accuracy = status.accuracy.max(Accuracy::Unswept);
             if let Some(sweep) = &mut status.sweep {
-                sweep.result = Accuracy::Unswept;
+                sweep.result = sweep.result.max(Accuracy::Unswept);
             }
             (status != index.status).then_some((index.id, status))
         });
@@ -243,11 +243,14 @@ impl Sequencer {
         let changes = indexes
             .filter(|index| index.status.accuracy != Accuracy::Exact)
             .map(|index| {
-                let status = IndexStatus {
-                    accuracy: Accuracy::Unpurged,
-                    sweep: None,
-                    ..index.status.clone()
-                };
+                let mut status = index.status.clone();
+                // A sweep for earlier purges goes on, or frequent purges would starve them.
+                (status.sweep).take_if(|_| status.accuracy != Accuracy::Unpurged);
+                status
+                    .sweep
+                    .iter_mut()
+                    .for_each(|it| it.result = Accuracy::Unpurged);
+                status.accuracy = Accuracy::Unpurged;
                 (index.id, status)
             });
         self.log_index_changes(input, Vec::new(), changes.collect());
@@ -301,7 +304,9 @@ impl Sequencer {
         let is_building = matches!(index.status.state, IndexState::Building(_));
         if is_building != (work.task == IndexTask::Build)
             || index.status.get_next_key() != Some(&work.start_key)
-            || (!is_building && work.view_lsn < self.index_log.purge_lsn)
+            || (!is_building
+                && index.status.sweep.is_none()
+                && work.view_lsn < self.index_log.purge_lsn)
         {
             return Err(reject());
         }
