@@ -119,7 +119,7 @@ The run of 120 s at 150,000/s, and one of 70 s at 40,000/s, alternate between tw
 The slow state begins after the same number of bytes at both rates, also occurs while nothing is flushed, and single syncs take 70 ms in its stall. We infer that the host then writes its cache back.
 
 **A plain writer confirms only the onset.** `benchmarks/probe-disk.py /var/tmp --rate 350 --size 17` had no stall up to 13.7 GiB, and then 4 to 5 per second, of at most 10 ms. Its median sync stayed at 0.22 ms,
-and it ended 10 s later. So it does not explain why the nodes' syncs take three times as long, or the stalls above 100 ms. A probe with their mix of requests is the next step: thousands of small writes per second into new blocks of several files.
+and it ended 10 s later. So it does not explain why the nodes' syncs take three times as long, or the stalls above 100 ms. [A probe with their mix of requests](sustained-writes.md) later did, and changed the rates of this page.
 
 ## The final runs
 

@@ -36,7 +36,7 @@ Wrong guess: that the slow state begins after a number of bytes. Across the six 
 
 ## The nodes on another host
 
-The switches are in "Add switches for the rates of flushes, merges, imports and zero-filling". "Even" gives flushes 1.2 times their need and all merges together 0.5, and limits an import to 16 MB/s.
+The switches are in "Add switches for the rates of flushes, merges, imports and zero-filling", which the next commit reverts. "Even" gives flushes 1.2 times their need and all merges together 0.5, and limits an import to 16 MB/s.
 One run each, of 75 to 100 s, with windows of 3.3 s. **None passed,** and every answer was right.
 
 | Commits/s | Variant | Steal time | Bytes per commit; MB/s | Passes with stalls; their length, s | Slowest commit, ms | p99 of quiet windows, ms |
@@ -53,6 +53,7 @@ The steal time differs too much for these runs to show what the even rate gains 
 
 The probe's worst stalls came while it overwrote recently written blocks, and zero-filling does the same. A write to a page that the host is writing back may have to wait for it.
 A log cannot avoid that altogether: its witness and its inode are overwritten for every group.
+`benchmarks/probe-stalls.py` sends one request at a time, to name the kind that stalls. **It did not decide this.** Its only run on an idle VM met a host with few stalls: one overwrite of 44 ms and one append of 48 ms, in 50 s at 400 MB/s.
 
 ## Decisions
 
@@ -67,8 +68,32 @@ A log cannot avoid that altogether: its witness and its inode are overwritten fo
 | A limit of 16 MB/s on imports | About 2 ms of p99 during an import at 40,000/s | Imports take four times as long, also on disks that have room |
 | A ring of a few recycled segments on followers without a vote | 15% of the distinct bytes | Feed consumers and cascaded followers that move to such a node need its retained log, and it can become a voter |
 | Syncs in a small ring, and the retained log written in bulk | Only the padding | The retained log still takes new blocks |
+| Merges that last until the next one is due | By calculation, a fifth of the largest pass at 40,000/s | Lookups would meet about six more runs per table, also on disks that have room |
 | 6 bits per character for values of a small alphabet | 175 bytes per commit in flushes, by count | The gain exists only because of how the default load generates its text. `--rows varied` gains nothing |
 | 4 bits per hexadecimal digit in keys | About 100 | Searches compare keys in place |
 
 The flushes of one node, by table, in bytes per commit: events 132, inventory 48, shipments 27, commit ids 27 and their index 5. Of those, 141 are values that no general codec shrinks by more than a quarter.
 Rows that are overwritten before their flush are already written only once.
+
+## Verdicts
+
+`LAYOUT=one-machine VERDICT= BYTES=windows benchmarks/ledger-load.sh` at `c9d912b0`, with three voters and default settings, on a third host. Every answer was right.
+
+| Commits/s; seconds | Verdict; windows passed | Commit p50; worst p99; slowest, ms | Read p99, ms | Bytes per commit | Disk, MB/s | Steal time |
+|---|---|---|--:|--:|--:|--:|
+| 80,000; 120 | **Passed;** 12 of 12 | 3.6; 8.0; 18 | 1.3 | 2,768 | 238 | 0.0% |
+| The same | **Passed;** 12 of 12 | 3.7; 8.3; 20 | 1.3 | 2,730 | 235 | 0.1% |
+| The same | **Passed;** 12 of 12 | 3.4; 8.8; 34 | 1.7 | 2,760 | 238 | 0.1% |
+| 40,000; 420 | Failed; 39 of 42 | 3.0; 18.9; 61 | 1.9 | 4,011 | 176 | 0.1% |
+| 150,000; 120 | Failed; 1 of 12 | 6.1; 204; 262 | 5.8 | 2,875 | 442 | 0.8% |
+
+- **80,000/s passes on this host, and had failed on the second.** So the host decides as much as these changes, and no run isolates their share.
+- **The run of 7 minutes failed from 30 to 60 s,** with a p99 of 18.9, 10.8 and 11.3 ms. It had no import or merge then, and its slow commits waited for syncs. It began right after two builds on the same disk, whose write-back may be the cause.
+  The last 35 windows, with five imports and all merges, had a p99 of 4.6 to 8.3 ms.
+- **2.2 kB per commit is missed.** At 150,000/s, five nodes wrote 1,031 bytes of log, 53 of witnesses, 1,328 of flushes and 451 of merges.
+- 250,000/s with k = 0 was not run. It needs about 600 MB/s, and these disks sustain 370 to 440.
+
+## The log on a small disk
+
+On disks of 24 GB, merges waited for space while the log kept its minimum of 4 GiB, so [the peak hour](peak-hour.md) needed `--log-retention 1GiB`. The log now keeps a quarter of that size while a merge waits.
+It does not release all of it, as it does near the disk reserve: a merge may never get its space, and every short outage of a follower would then end in a re-seed.
