@@ -65,3 +65,7 @@ Any driver that keeps its connection to a promoted follower does that, so the se
 | Let reads queue with the commits | Not built. They would keep their share of the cores, and the client would learn nothing |
 | Close the readers' connections at the promotion | Not built. It harms a primary with idle cores for nothing |
 | **While commits queue, refuse reads beyond 2,000/s that a follower can answer** | Chosen. Connections that commit are exempt, because their reads may decide their writes |
+
+The refusals were not measured under that load. When its readers were stopped instead, the same primary, on the slowest host, reached 140,000 to 164,000 commits/s, so a backlog of 55 s hardly shrank.
+**An overload therefore still costs more per commit than keeping up:** its row cache had 235 to 320 MiB where its predecessor's had had 430, and it missed 12,500 rows per second in place of 7,700.
+Its memtables reach 200 MiB, and its connections hold 39 MB. A smaller share for either was not tried.
