@@ -81,19 +81,56 @@ the error of a failed index named foreign keys, and the feed named a foreign imp
 **Durability.** The tester found [one wrong answer](bug-import-misses-acknowledged-delete.md), which is fixed. 21 histories with k = 0, 1 and 2 passed, with 2.9 million commits and 1.5 million reads.
 In one more, a read got `CORRUPT` with `EIO`, probably because the script stops the file system just before the kill.
 
-**Tests that became weaker,** and are not yet repaired:
+**Tests that had become weaker,** and how each was restored:
 
-| Where | What it now misses |
-|---|---|
-| `simulation/src/faults/old_disks.rs` | A false halt of a primary beside a destroyed clone: the operator restarts it |
-| `simulation/src/waits/declarations.rs` | A required wait that is skipped after a declaration which its node never read |
-| `simulation/src/node/mod.rs` | A needless removal of the database on a full disk |
-| `simulation/src/node/observer.rs` | A read that does not wait for the acknowledged LSN. Only process tests without faults check that wait |
-| `simulation/tests/seeds.rs` | Nothing by rate, but 30 seeds became 100 after a limit had failed |
-| `failover-model/src/protocol/invariants.rs` | An error in `displaces_log`, which the rule and its invariant share |
-| `elect-without-last-primary.patch` | The quick seeds no longer catch this mutation, since their schedules changed. Eleven tests of the replication crate do |
-| `process/monitoring.rs` | The bound of 1 s on confirming an outage |
-| `replication/tests/simulation/directories.rs` | A repair directly after a declaration |
+| Where | What it missed | Now |
+|---|---|---|
+| `simulation/src/faults/old_disks.rs` | A false halt of a primary beside a destroyed clone | The operator restarts it only with k = 0, and if the clone's log has disagreed with the model |
+| `simulation/src/waits/declarations.rs` | A required wait that is skipped after a declaration which its node never read | Only a stored or pending declaration suspends the check |
+| `simulation/src/waits/mod.rs` | A restarted candidate that repeats a forced promotion by itself | Only the process with the command may, or a node that stores a declaration |
+| `simulation/src/node/mod.rs` | A needless removal of the database on a full disk | It must be a follower behind a history that was synchronous, and its reads must not go back, also after a restart. A planted bug shows that |
+| `simulation/src/node/observer.rs` | A read that does not wait for the acknowledged LSN | The check calls the server's function. A planted bug shows that |
+| `simulation/tests/seeds.rs` | 30 seeds became 100 after a limit had failed | The 30 still fail by chance, so the 100 have [lower limits](simulation.md#the-operators-steps) |
+| `failover-model/src/protocol/invariants.rs` | An error in `displaces_log`, which the rule and its invariant shared | The invariant has its own predicate. `forced-after-clone` checks LSNs and promises again, outside the copied term. The tests search five more scenarios |
+| `elect-without-last-primary.patch` | The seeds no longer caught it | [They do](simulation.md#planted-bugs), and `ship-early-without-quorum` too. Four patches still have only a directed test |
+| `process/monitoring.rs` | The bound of 1 s on confirming an outage | A directed test asserts it in virtual time |
+| `replication/tests/simulation/directories.rs` | A repair directly after a declaration | Both timings run |
+| `replication/tests/simulation/random_histories.rs` | An override that no message had advised | It needs that advice |
 
 Three backup tests each failed once on an overloaded machine, for unknown reasons: `second_backup_of_an_unchanged_database_reads_no_table_and_lists_no_old_log` (one table was read; 67 further runs passed),
 `single_backup_from_cut_off_follower_stores_its_data_and_fails` and `checkpoint_waits_for_the_restart_of_its_source_while_the_log_is_archived`.
+
+## The last sweep, and the scenarios at full size
+
+All runs used optimized builds without debug assertions, on one 32-core VM that other jobs loaded to 40 to 400.
+
+**112,213 new seeds: none lost a commit or gave a wrong answer, and seven violated `Progress`.** Five were waits of the product, and two were waits that are needed and for which
+the simulated operator had no step. [Each has its cause and fix](simulation.md#sweeps-of-the-new-failover-protocol). They came about once in 17,000 seeds, up to the last builds, so more such waits are likely.
+No build has passed 100,000 seeds by itself.
+
+| Code | Seeds | Violations |
+|---|--:|--:|
+| Before `fe92d9ba`, four builds | 35,602 | 4 |
+| `fe92d9ba` | 11,410 | 0 |
+| Before `df9abfa3`, two builds with the new checks | 15,646 | 1 |
+| `df9abfa3` | 13,551 | 1 |
+| `c9d912b0` | 16,361 | 0 |
+| `2ace67c2` | 14,697 | 1 |
+| `906a5cd8` | 4,946 | 0 |
+
+| Mode | Its own k | The default | k = 0 | k = 2 |
+|---|--:|--:|--:|--:|
+| `transitions` | 28,550 | 14,820 | 22,060 | 9,420 |
+| `old-disks` | 5,990 | 3,840 | 7,800 | 2,080 |
+
+The other modes had: `operands` 5,710, `random` 3,860, `failover` 2,915, `indexes` 1,940, `columns` 1,940, `small-disks` 1,238, `archive` 40, `repairs` 10. The mix favors the cheap modes: a seed of `transitions` takes 0.3 s, and one of `small-disks` 2.6 s.
+
+| Run | Code | Result |
+|---|---|---|
+| `benchmarks/lose-primary.py`: five default nodes on tmpfs, 40,000 commits/s and 150,000 reads/s | `df9abfa3` | 20 of 20 trials kept all of their 12.1 million acknowledged commits, with one election and no operator. The slowest commit of a trial took 171 to 289 ms |
+| The independent history checker with a network namespace and an ext4 volume per node, 70 s at 10,000 commits/s | `fe92d9ba` | No violation with the default (31 faults), k = 0 (32) and k = 2 (30) |
+| `large-log`, default | `c9d912b0` | Passed: 24.05 GB, replayed in 372 MiB |
+| `lagging-follower`, default | `c9d912b0` | Passed at 41,600 commits/s. 2.4 million commits were caught up in 14 s, and a re-seed took 11 s |
+
+Four earlier runs of `chain-crash` reached no verdict. Two ran at once, and the checker's guard on free memory stopped both loads; with k = 0 the idle import then timed out, which the scenario reported as an absent import.
+One got too little CPU time, and one exceeded our time limit while its history was being checked.
