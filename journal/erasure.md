@@ -16,9 +16,9 @@ Each of these would have outlived a plain "merge all runs".
 | Returned values of commit ids | Ids age only while commits are acknowledged, so never on an idle database | The purge waits for their expiry. `waybill purge` sends empty commits; the server sending them would have weakened the promise to clients that are cut off |
 | Dropped columns | No merge filters them | The purge does. An open import's `FILL` of such a column would then change a version on some nodes only, so the command waits for older imports |
 | Recycled log segments | The old frames stay behind the new ones | No recycling with `--log-max-age` |
-| The repository of an idle database | Each new checkpoint replaced the previous one of the same LSN, and so none ever became older than `--keep-time` | The first checkpoint of a state now stays until it has that age. The time of its last frame was tried first, and would have mixed three clocks |
 
-The cache's warm-up lists are only in memory.
+The cache's warm-up lists are only in memory. One guess was wrong: that the checkpoints of an idle database keep replacing each other, so that none becomes older than `--keep-time`. I changed the retention for it,
+found that no test failed without the change, and took it back. A backup does not upload an identical checkpoint again.
 
 ## Where the progress is
 
@@ -43,3 +43,6 @@ Removing the open segment as soon as its first frame is old would also take the 
 
 Three nodes ran the ledger load, with `--log-max-age 30s`, ids of 20 s, and a backup with `--keep-time 40s` and a checkpoint every 5 s. A value was in an indexed column and in a commit id's returned values, and was deleted by a
 `DELETERANGE`. Before, it was in 23 files, among them four manifests in the repository, as the sampled key of an index. The primary was killed during the purge, which ended after 18 s. At the deadline, 57 s later, no file had it.
+
+For one run, replay in the simulation added a purge at every 23rd LSN, with and without a prefix, and a third of the seeds had a maximum age. 460 seeds of five modes found no violation; two of those modes alone
+finished 16,000 purges and removed 3,600 segments by age. That is not in the simulation for good, because its nested steps cannot wait for the locks that a purge takes.

@@ -1,6 +1,6 @@
 //! Chooses the objects that `--keep-checkpoints` and `--keep-time` remove.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::num::NonZeroUsize;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
@@ -90,26 +90,13 @@ pub async fn remove_old_objects(
     // Two nodes' checkpoints of one state count once, or they would displace an older state.
     let mut kept_lsns = HashSet::new();
     let (mut old_checkpoints, mut oldest_kept) = (Vec::new(), None);
-    // An idle database gets many checkpoints of one state, whose age is that of the first one.
-    let mut first_times_us = HashMap::new();
-    for object in planner.inventory.list_usable_checkpoints(&plan.path) {
-        let time_us = first_times_us
-            .entry(object.position_lsn)
-            .or_insert(u64::MAX);
-        *time_us = object.upload_time_us.min(*time_us);
-    }
     for object in planner.inventory.rank_checkpoints(&plan.path) {
-        let first_time_us = first_times_us.get(&object.position_lsn).copied();
-        let age_us = now_us.saturating_sub(first_time_us.unwrap_or(object.upload_time_us));
-        let age = Duration::from_micros(age_us);
-        let records_age = first_time_us == Some(object.upload_time_us)
-            && retention.time.is_some_and(|time| age < time);
-        let is_duplicate = kept_lsns.contains(&object.position_lsn) && !records_age;
         let is_pinned = pinned_lsn.is_some_and(|lsn| lsn <= object.position_lsn);
-        if !is_pinned && (is_satisfied || is_duplicate) {
+        if !is_pinned && (is_satisfied || kept_lsns.contains(&object.position_lsn)) {
             old_checkpoints.push(object);
         } else if let Some(checkpoint) = planner.load_checkpoint(object).await? {
             kept_lsns.insert(object.position_lsn);
+            let age = Duration::from_micros(now_us.saturating_sub(object.upload_time_us));
             is_satisfied |= retention.is_satisfied(kept_lsns.len(), age);
             start_lsn = start_lsn.min(object.replay_after_lsn);
             for (_, table) in &checkpoint.tables {
