@@ -15,10 +15,14 @@ current ones.
 | | [Restart](restart.md) | Why did a restart at peak load take 4 s? |
 | | [Log retention](log-retention.md) | How does a 60 s backlog resume at any rate, on a bounded disk? |
 | | [Even bulk writes](even-bulk-writes.md) | Which bytes do five nodes write per commit, and what removes them? |
+| | [Sustained writes](sustained-writes.md) | Why do long runs on one disk stall? |
 | Commits | [Single-command protocol](single-command-protocol.md) | Why is a transaction one command with an id? |
 | | [Commit path](commit-path.md) | How are commits serialized without locks or disk reads? |
 | | [Serial stage](serial-stage.md) | What does a commit cost the primary, and what must be serial? |
 | | [Commit ids](commit-ids.md) | How is a repeated id found without a row for each? |
+| | [Filters of commit ids](commit-id-filters.md) | How little memory can exact commit ids take? |
+| | [Admission](commit-admission.md) | Why does an overload sustain itself, and where should a backlog wait? |
+| | [CPU time per commit](cpu-per-commit.md) | What is left to remove from a flat profile? |
 | | [Final conflicts](final-conflicts.md) | How is a `CONFLICT` final while a retry loop keeps its id? |
 | | [Returned values](returned-values.md) | How does a resend return the same values? |
 | | [Where the time goes](time-breakdown.md) | What limits the ledger load with three voters, on one machine and on nine? |
@@ -44,6 +48,7 @@ current ones.
 | | [Table format](table-format.md) | How are files, filters and the block cache laid out? |
 | | [Packed entries](packed-entries.md) | How do keys, versions, filters and indexes get smaller? |
 | | [Memory plan](memory-plan.md) | How do the caches get most of the limit? |
+| | [One reservation](one-reservation.md) | How is the memory of requests accounted? |
 | | [Table compression](table-compression.md) | Which codec shrinks text without slowing lookups? |
 | | [Cliffs](store-cliffs.md) | What made many tables and a replaced prefix slow? |
 | | [Back-pressure](back-pressure.md) | Why did commits stop for 0.5 s at peak? |
@@ -65,6 +70,7 @@ current ones.
 | | [Value validation](value-validation.md) | When is a row of a table file validated? |
 | | [Cache warming](cache-warming.md) | Where does a cold node get the keys to load? |
 | | [Memory of the hour](memory-of-the-hour.md) | Where does the memory of a busy node go, and what does a cold read cost? |
+| | [A follower's misses](follower-misses.md) | Where do its disk reads and CPU time go, with data beyond memory? |
 | | [Request shapes](shapes.md) | What is slow outside the ledger load? |
 | Cluster | [Replication](replication.md) | How do followers resume, re-seed and measure lag? |
 | | [Failover](failover.md) | How is a new primary chosen without losing a commit? |
@@ -94,6 +100,8 @@ current ones.
 | | [Fair sharing](fair-sharing.md) | How is one user's flood kept from delaying the others? |
 | | [Sentinel](sentinel-discovery.md) | What must a node answer so that stock drivers fail over? |
 | | [History from the archive](history-from-the-archive.md) | How are past changes and rows read from a backup, and how is it encrypted? |
+| | [Undo](undo.md) | How does one transaction revert a commit without overwriting a later write? |
+| | [Erasure](erasure.md) | Where does a deleted value survive, and how does each node learn what to purge? |
 | | [Parquet](parquet.md) | How are typed columns exported and imported? |
 | | [Parallel export](parallel-export.md) | How is a table split into key ranges? |
 | | [Revoked passwords](revoked-passwords-and-clear-text.md), [certificates](certificate-checks.md) | When is a connection closed or refused, and a certificate reloaded? |
