@@ -104,6 +104,16 @@ fn throttled_reseed_finishes_while_several_times_the_retention_is_written() {
 
 #[test]
 fn frozen_follower_shows_as_stalled_costs_bounded_resources_and_recovers() {
+    check_frozen_follower(false);
+}
+
+#[test]
+fn frozen_follower_does_not_grow_the_reserve_file_while_flushes_keep_up() {
+    check_frozen_follower(true);
+}
+
+/// If `waits_for_flushes`, the writer keeps at most 20 commits unflushed.
+fn check_frozen_follower(waits_for_flushes: bool) {
     let primary = Node::create_primary(
         "--test-memory-limit 256MiB --log-retention 8MiB --checkpoint-interval 8MiB",
     );
@@ -117,10 +127,9 @@ fn frozen_follower_shows_as_stalled_costs_bounded_resources_and_recovers() {
     let mut lsns = Vec::new();
     for _ in 0..300 {
         lsns.push(client.put_rows("a", 1000));
-        // The reserve file grows with the unflushed log, which a starved flush must not decide.
         let flushed_lsn = lsns.iter().nth_back(19).map_or(0, |lsn| *lsn);
         wait_until("at most 20 commits are unflushed", || {
-            client.get_info_number("checkpoint_lsn") >= flushed_lsn
+            !waits_for_flushes || client.get_info_number("checkpoint_lsn") >= flushed_lsn
         });
     }
 
@@ -134,7 +143,9 @@ fn frozen_follower_shows_as_stalled_costs_bounded_resources_and_recovers() {
         let reserve_path = primary.disk.get_data_directory().join("wal/reserve");
         let reserve_bytes = std::fs::metadata(reserve_path).unwrap().len();
         // 8 MiB, and three times the unflushed log, rounded up to a power of two.
-        assert!(reserve_bytes <= (8 + 96) << 20, "{reserve_bytes}");
+        if waits_for_flushes {
+            assert!(reserve_bytes <= (8 + 96) << 20, "{reserve_bytes}");
+        }
         let limit_bytes = (64 << 20) + reserve_bytes;
         primary.disk.get_used_bytes("wal") + primary.disk.get_used_bytes("wal/spare") < limit_bytes
     });
