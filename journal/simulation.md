@@ -210,7 +210,7 @@ These seeds failed later. Their numbers are historical.
 | `transitions` 31100077005: a copy of the first primary, which knows no other node, was never called | The product called only its three latest former voters, and the ids of replaced disks had filled those | It calls all of them in turns, three at a time |
 | `columns` 32500008001: a seed took over 120 s after repeated power losses | [The product](resumed-copies.md#what-to-trust-after-a-crash) backed off for each damaged partial file | It continues at once |
 | `transitions --sync-followers 0` 32400050011: the winner of a switchover lost its epoch frame, and a follower its disk | The oracle took the running predecessor for the last primary. The wait is needed: an older disk of the winner looks the same, and may lack commits that only that follower has | The oracle uses the last stored term (`follower_is_declared_lost_after_a_winner_has_lost_its_epoch_frame`) |
-| `old-disks --sync-followers default` 32100127014: a node got a snapshot from before k rose, with a frame that a power loss had removed since | The operator lacked the documented step for `forked_history`. Once recovered, that frame looks like a commit which the disk acknowledged beside its clone, so the halt is needed | The wait `ForkedSnapshot` |
+| `old-disks --sync-followers default` 32100127014: a node got a snapshot from before k rose, with a frame that a power loss had removed since | The operator lacked the documented step for `forked_history`. Once recovered, that frame looks like a commit which the disk acknowledged beside its clone. But the first recovery sees it beyond the witness, so a node could remember that it was never exposed | **Open.** No commit is lost. The oracle accepts the wait as `ForkedSnapshot`, which is a new exemption. `snapshot_with_a_lost_asynchronous_frame_needs_a_forced_promotion` shows it |
 | `indexes` 31400057003: an index was still unswept 120 s after the last commit | The product. A sweep of 38 s was followed by a pause of three times that, on an idle primary | The pause ends 2 s after the last commit |
 
 **Why k = 0 needs a forced promotion after 19 of 100 runs with old disks.** Each is a primary that is rolled back to before its last election. In one history its disk was rolled back in place. In the other, the current disk exists and

@@ -20,6 +20,9 @@ use crate::{NodeDriver, NodeIndex};
 pub enum Invariant {
     /// A term has one primary.
     SinglePrimary,
+    /// No machine leads a term again. A sole voter does after a rollback, if no other node has shown
+    /// a frame of that term.
+    UniqueTerm,
     /// A later primary holds every commit, unless a forced promotion has given it up.
     NoLoss,
     /// Clients never see two frames with one LSN. A synchronous election does not even log a frame at
@@ -251,11 +254,20 @@ impl EpochTree {
         // A log that the cluster has not written can be of a format in which a term has many epochs.
         let is_imported = self.records.is_empty();
         for (position, &epoch) in epochs.iter().enumerate().skip(known_count) {
-            let mut known_epochs = self.records.iter().map(|record| record.epoch);
-            if let Some(other) = known_epochs.find(|other| other.term == epoch.term && !is_imported)
-            {
-                let detail = format!("{other:?} and {epoch:?} have one term");
-                self.add_violation(Invariant::SinglePrimary, detail);
+            let others =
+                (self.records.iter()).filter(|it| it.epoch.term == epoch.term && !is_imported);
+            let violations = others.map(|other| {
+                let invariant = match other.author_index == author_index && other.shipped_lsn == 0 {
+                    true => Invariant::UniqueTerm,
+                    false => Invariant::SinglePrimary,
+                };
+                (
+                    invariant,
+                    format!("{:?} and {epoch:?} have one term", other.epoch),
+                )
+            });
+            for (invariant, detail) in Vec::from_iter(violations) {
+                self.add_violation(invariant, detail);
             }
             let (index, earlier_epochs) = (self.records.len(), &epochs[..position]);
             let is_forced = (earlier_epochs.last())

@@ -60,7 +60,7 @@ pub struct Violation {
 impl From<InvariantViolation> for Violation {
     fn from(InvariantViolation { invariant, detail }: InvariantViolation) -> Self {
         let check = match invariant {
-            Invariant::SinglePrimary => Check::SinglePrimary,
+            Invariant::SinglePrimary | Invariant::UniqueTerm => Check::SinglePrimary,
             Invariant::NoLoss | Invariant::NoUnshippedLoss => Check::NoLoss,
             Invariant::FreshRead | Invariant::LatestRead => Check::Freshness,
             Invariant::UniqueLsn | Invariant::UniqueUnshippedLsn => Check::UniqueLsn,

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use waybill_cluster_driver::Invariant;
-use waybill_engine::{TERM_LSN_GAP, list_jumps};
+use waybill_engine::{Stage, TERM_LSN_GAP, list_jumps};
 use waybill_faultfs::FaultFileSystem;
 use waybill_replication::{AdminCommand, State, Unavailable, WaitReason};
 use waybill_vfs::{FileSystem, OpenMode, SealedFormat};
@@ -543,7 +543,7 @@ fn rollback_that_loses_only_unshipped_commits_looks_like_a_restart() {
 
 /// No other node remembers the terms and commits of the lost histories.
 const SINGLE_NODE_ROLLBACK_VIOLATIONS: [Invariant; 3] = [
-    Invariant::SinglePrimary,
+    Invariant::UniqueTerm,
     Invariant::NoUnshippedLoss,
     Invariant::FreshRead,
 ];
@@ -578,6 +578,53 @@ fn assert_rollbacks_reuse_no_lsn(cluster: &mut Cluster) {
 #[test]
 fn repeated_rollbacks_of_a_single_node_across_restarts_reuse_no_lsn() {
     assert_rollbacks_reuse_no_lsn(&mut Cluster::new());
+}
+
+/// No node can detect this: see `docs/promises.md`.
+#[test]
+fn sole_voter_repeats_the_term_that_its_rollback_has_lost() {
+    let mut cluster = Cluster::new();
+    cluster.permit_violations(&SINGLE_NODE_ROLLBACK_VIOLATIONS);
+    let backup = cluster.machines[PRIMARY].disk.clone_disk();
+    for _ in 0..2 {
+        commit_after_restart(&mut cluster, Some(backup.clone_disk()));
+        assert_eq!(cluster.get_status(PRIMARY).term, 2);
+    }
+}
+
+/// A known issue: recovery takes the frame for a commit, although no witness has covered it.
+#[test]
+fn snapshot_with_a_lost_asynchronous_frame_needs_a_forced_promotion() {
+    let mut cluster = create_cluster(1, 0);
+    // The recovered frame counts as a commit that the later terms lack.
+    cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
+    let disk_without_frame = cluster.machines[PRIMARY].disk.clone_disk();
+    let database = cluster.get_database(PRIMARY);
+    drop(crate::support::submit_command(
+        &database,
+        "COMMIT - DELETE parcels a",
+    ));
+    for stage in [Stage::Sequence, Stage::Write] {
+        database.run_stage(stage).unwrap();
+    }
+    let log = database.get_log();
+    assert!(log.get_durable_position().lsn < log.get_synced_position().lsn);
+    let snapshot = cluster.machines[PRIMARY].disk.clone_disk();
+    drop(database);
+    cluster.restart_node(PRIMARY, Some(disk_without_frame));
+    cluster.wait_for_primary();
+    cluster.commit_rows("later", 1, 10);
+    cluster.set_sync_follower_count(1);
+    cluster.wait_for_convergence(FOLLOWER);
+    let digest = get_digest(&cluster.get_database(FOLLOWER));
+
+    cluster.restart_node(PRIMARY, Some(snapshot));
+    cluster.run_for(Duration::from_secs(10));
+
+    cluster.assert_wait(FOLLOWER, WaitReason::ForkedHistory, &["0"]);
+    cluster.run_admin_command(FOLLOWER, FORCE_PROMOTE).unwrap();
+    cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, FOLLOWER));
+    assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
 }
 
 /// Rewrites the node file of a first epoch without the extension, which earlier releases lack.
@@ -684,7 +731,7 @@ fn switchover_of_a_running_asynchronous_primary_skips_no_lsn() {
 fn repeated_copies_of_a_primary_keep_its_lsns_below_the_limit() {
     let mut cluster = Cluster::new();
     // The test logs a second epoch in the first term.
-    cluster.permit_violations(&[Invariant::SinglePrimary]);
+    cluster.permit_violations(&[Invariant::UniqueTerm]);
     cluster.commit_rows("early", 3, 10);
     let database = cluster.get_database(PRIMARY);
     database.append_epoch(&waybill_engine::EpochStart {

@@ -382,7 +382,7 @@ fn check_seed(seed: u64, disk_faults: DiskFaults) {
         run.cluster.permit_violations(match disk_faults {
             DiskFaults::Clone => &[Invariant::UniqueUnshippedLsn],
             // No other node knows of a term whose frames were all lost, so the same node leads it again.
-            DiskFaults::SoleVoterRollbacks => &[Invariant::SinglePrimary],
+            DiskFaults::SoleVoterRollbacks => &[Invariant::UniqueTerm],
             DiskFaults::Rollbacks | DiskFaults::Overrides => &[],
         });
     }
