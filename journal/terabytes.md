@@ -103,6 +103,7 @@ Its log had to move off btrfs, whose syncs had held it to 0.5 million. Write amp
 
 In a cgroup of 3.1 GB, on that busy machine, the node started in 1.9 s with 55 runs, and peaked at 1,688 MiB. It took 40,000 commits/s of `--mix recent` (p50 11 ms, p99 481 ms) and
 36,400 reads/s (7.9 and 81 ms), and refused 178,000 reads, most of them in 20 s of warm-up. Killed under that load, it served again after 2.8 s. No answer was wrong, and the counters matched the acknowledged commits.
+Afterwards 100,000 random histories were compared row by row, and a digest counted 120,000,000 shipments and 2,883,320,714 events: the loaded ones and one for each of the 3,320,714 commits.
 Each cold block costs a read and a decompression of 128 KiB there, so the latencies say little about a real disk.
 
 ### Export
@@ -111,4 +112,4 @@ A scan read ahead only when it crossed a boundary of 512 KiB, so each key range 
 On 1 GB, that raised 147, 183 and 281 MB/s with 4, 8 and 16 connections to 230, 288 and 377. The queue of formatting threads had just been widened from 4 to two per connection, which was not measured by itself.
 
 Half of a disk's 2 to 3 GB/s stays out of reach. One client thread reads all replies at 0.43 µs per row, which is the 490 MB/s that 32 connections reach, and
-each page opens its runs one after another, which probably explains the 135 MB/s of 4 GB with the default of four.
+each page opens its runs one after another, which probably explains the 135 MB/s of 4 GB with four. Eight gave 262, and 466 instead of 338 on 0.4 GB, so that is the default now.
