@@ -41,7 +41,7 @@ Without any wake-up or avoidable miss, that is about 25 µs, so the headroom is 
 | A pool of batches per thread, with `prefetchw` of the next one | −0.34, and −0.35 in a second run | Not kept: 1% for a pool and inline assembly |
 | The sequencer polls every 300 µs in place of 100 | −0.36 | Not kept: it adds about 0.1 ms to each commit |
 | **One `io_uring_enter` for up to 32 replies** | Kernel −0.09, user +0.11 | No gain |
-| **I/O threads begin a round at most every 300 µs** | Kernel −0.17, user +0.15 | No gain. On the quiet VM, it halved their context switches without a visible gain |
+| **I/O threads begin a round at most every 300 µs** | Kernel −0.17, user +0.15 | No gain. On a VM without other jobs, it halved their context switches without a visible gain |
 | All connections of a round parse, and then all look up and execute | Kernel −0.27, user −0.07 | Too little for a further poll |
 | No shared counter for the memory of small writes | −0.16 | Within the error |
 | Prefetch the outcomes and their channels before the delivery | −0.03; −0.14 | No gain |
@@ -54,9 +54,9 @@ The echo server's client never sleeps, which may be the difference. System call 
 
 One batch for the commits of several connections was again not built. It would save the cold buffers, at most 4 µs with the sequencer's share, but must be split at every cold row, and the backlog orders batches by client.
 
-## The p99 with 3,000 connections was the generator's
+## The p99 with 3,000 connections is partly the generator's
 
-At 100,000 commits/s, its two threads were 82 and 85% busy, and their queues counted as latency. On a quiet VM, three alternating runs of 4 s:
+At 100,000 commits/s, its two threads were 82 and 85% busy, and their queues counted as latency. On a VM without other jobs, three alternating runs of 4 s:
 
 | Generator threads | Commit p99, ms | Steal time |
 |---|---|---|
@@ -64,9 +64,55 @@ At 100,000 commits/s, its two threads were 82 and 85% busy, and their queues cou
 | 4 | 21, 12, 11 | 11, 9.7, 7.8% |
 
 It now starts a thread per 750 connections, within its limit of half the cores. The requests and their schedule are the same.
-More generator threads also raised the primary's cost from 47 to 52 µs to 57, probably because more replies must wake a sleeping thread, which loopback charges to the sender. Figures with a local generator thus overstate a node's need.
+More generator threads also raised the primary's cost from about 50 µs to 57, probably because more replies must wake a sleeping thread, which loopback charges to the sender. Figures with a local generator thus overstate a node's need.
 
 ## The throttle overslept
 
 One commit waited 498 ms for the sequencer during a flush on a busy disk. The sequencer had read the store's pressure once, and slept for the maximum of 0.5 s.
 It now reads the pressure again each millisecond, and the trace names the throttle.
+
+## The targets
+
+A primary with its own disk, with one import per minute. **None is met.** Every answer was right.
+
+| Load | Steal time | Worst p99, ms | The slowest 1% in the trace, ms |
+|---|---|---|---|
+| 3,000 connections at 100,000/s, three generator threads, 10 s | 0.1 to 0.6% | 31, 10.1, 19 | 7.6, 8.6, 8.0 |
+| The same after the change below | 36 to 45% | 478, 237, 139 | |
+| 300,000/s, 10 s | 0.1% | 10.2, 10.2, 9.7 | 9.7, 9.6, 9.4, of which the reply took 2.5 to 3.5 and the sequencer's queue 0.2 to 0.3 |
+| 300,000/s, 180 s | 2.5% | 1 of 18 windows passed. The primary stepped down once; its log was not kept | 26: reply 9.5, replay 7.2, queue 2.8 |
+| 400,000/s with k = 0, 180 s | 34% | Reached 148,000/s | |
+
+The rows with over 1% of steal time had the lower utilization of the next table. With 3,000 connections, the tail is outside the trace: in a socket or in the generator.
+Once one reply was 20 ms late, a generator thread visited all its 1,000 connections every millisecond, which kept it behind. It now does so less often; no undisturbed run shows what that gains.
+
+The wait for the sequencer is still not explained. It was absent in the three runs of 10 s, and 0.4 to 18 ms in four that began with a new cluster's warm-up. None of them was throttled.
+
+| Mechanism | With it; without | Verdict |
+|---|---|---|
+| Three or more I/O threads run at up to 60% in place of 80% | p99 at 300,000/s: 8.4, 8.8; 10.7, 8.4 | Undecided, and reverted: "Add switches for the utilization of three or more I/O threads, and for the sender threads". The second switch was not measured |
+| Replay of a large group begins before its write, k = 0 | A read on the primary: 0.32; 0.40 ms | Kept, on weak evidence |
+| The sequencer packs waiting frames | p50 at 250,000/s: 5.7; 6.5 ms | Kept |
+| The sequencer's pause | 5.7; 6.9 ms. With k = 0 at 100,000/s: 2.8; 2.6 | Kept |
+
+The last three alternated every 200 ms within one run on a busy machine, where a switch without any effect differed by 0.4 ms at 250,000/s.
+
+## Other shapes
+
+Release builds on a busy machine, with three voters on tmpfs, syncs of 0.3 ms, 400,000 shipments and runs of 5 s. Thousand commits/s of a closed loop.
+The two versions ran at the same time on 16 CPUs each: 7 for the primary and 3 per follower.
+
+| | `13509e9` | Now |
+|---|---|---|
+| Default | 363 | 319 |
+| `--rows varied` | 315, 309 | 327, 268 |
+| `--mix recent` | 335, 348 | 338, 314 |
+| `--drift 1000` | 352, 329 | 327, 280 |
+| `--merge-imports` | 320 | 301 |
+| `--connection-skew 1`, against `b60a7f7` | 351 | 342 |
+| Default at 60,000/s: p50, p99, ms; µs per commit | 2.9, 11.1; 41 | 2.4, 9.0; 40 |
+| `--burst-factor 4` at 60,000/s, against `b60a7f7` | 3.0, 17.6; 37 | 2.7, 17.2; 38 |
+| Default, one after the other, with 10 and 4 CPUs | 367, 358, 331 | 391, 411, 405 |
+
+**With few CPUs the peak is 7% lower,** in all shapes alike, and with more it is 14% higher. A commit at the peak takes about 7% more CPU time than in `13509e9`, mostly in the insert threads and in faulting in their pages, so that probably binds there.
+The followers' highest lag at the peak is 105 to 147 ms, against 40 to 68 in `b60a7f7`. It also rose on followers with one insert thread, where the new threshold has no effect. Its cause is not isolated.

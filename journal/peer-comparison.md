@@ -132,3 +132,20 @@ latency is three times that of its closed loop, so a better setting may exist.
 The host withheld 23 to 35% of the CPU time in most of PostgreSQL's first and third rounds, and 11 to 26% in three figures of Valkey's third.
 The published ranges leave out each figure with 5% or more, so PostgreSQL's rates come from one run. They are its best so far.
 **Wrong guess:** that only Waybill's wake-ups provoke steal time. It came and went under the peers too.
+
+## The sixth series: each commit on two machines
+
+The default is now k = 1, so the peers got a synchronous mode (1a08b60 in `comparison.csv`, with the suffix `-sync`).
+
+| Peer | Tried | Result |
+|---|---|---|
+| PostgreSQL | `ANY 1 (*)` | Chosen |
+| Valkey | `WAITAOF 1 1 0` after each connection's batch | A lone commit took up to 2 s on a busy machine. We infer that the replica reports its sync only with its next acknowledgement |
+| | **`WAIT 1 0`, with `appendfsync always` on every replica** | Chosen: 1.2 to 1.8 ms. A replica in that mode syncs before it sends replies; we did not test that by a power loss |
+| Tarantool | Synchronous spaces with a quorum of 2 | Commits or the preload hung in most runs, also with one connection. Further writes every 5 ms, meant to provoke acknowledgements, did not help. Debian's 2.6.0 is the only packaged build that we found |
+
+Waybill reached 76,000 to 86,000 commits/s with one in flight, and the peers 24,000 to 28,000. Tarantool's 38,000 to 46,000 without any follower's sync would leave a lead of at least 1.6 times.
+Alone, one in flight fell from 132,000 to 141,000 in `154fe1c` to 110,000, on another host; the two were not alternated. **Reads miss the target of twice the best peer:** they are level with Tarantool's.
+
+Our timeouts were again too low. They cut off PostgreSQL's runs with 16 in flight and all of Tarantool's peaks, which were repeated on another VM, three times on one cluster.
+Valkey and PostgreSQL were not measured again without synchronous followers, and neither were replay, restarts and imports.
