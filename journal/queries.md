@@ -48,7 +48,6 @@ The list that `hiredis` builds for each row is what the collector keeps visiting
 final values. Unlike JSON it needs no other escapes, and carries any bytes. Decoding it whole kept twelve long lists alive for the collector to visit; in pieces of 32 kB, the rows took 185 ms on that machine, and the columns alone 106.
 
 The comparison was also uneven: psycopg returned tuples, and this client a dataclass in a `Row`. It now times both forms for both, and `find_columns` is the form without an object per row.
-[The figures](indexes.md#on-a-quiet-machine) are with those of the other questions.
 
 ## Not built
 
