@@ -106,3 +106,14 @@ That took half a thread and 1,800 block reads per second. But a follower that sk
 The four threads were inside paced merges for three quarters of the time, and used half a core.
 
 So a busy follower is often under some pressure while its disk has room. The limit on cold reads therefore shrinks only above the pressure at which the pacing ends.
+
+Without any pacing, a follower had a quarter fewer disk reads and a pressure of at most 0.3 for the first 50 s. Then the disk that it shared was busy, and both followers had the same figures. The pacing was left as it is.
+
+## Reads on the new primary
+
+After the loss of the primary in that run, its successor kept serving a fifth of the reads, and committed only 100,000/s. The generator left a connection that still answered only for the former primary, which never came back.
+It now leaves any node that the client has avoided for 2 s. In a small local run, the new primary got 1,036 of 4,000 reads/s before, and none after.
+
+The clients choose a node for each read, so they had no such fault. But reading them showed another: one refusal suspended a follower for a second, and a suspended follower ranked below the primary.
+With a few percent of refusals on every follower, nearly all reads would have gone to the primary. An overloaded follower now ranks between the other followers and the primary.
+The price is that an idle primary no longer relieves a single overloaded follower.
