@@ -51,25 +51,19 @@ fn restarted_follower_is_ready_once_it_has_the_cached_queries_of_another() {
     };
     count_cache_hits(&reader, READ_INDEXES);
     count_cache_hits(&primary, 50..51);
+    restarted.kill();
+    evict_table_files(&restarted);
 
-    let mut hit_count = 0;
-    // A warm-up has timeouts, which a peer without a core can miss.
-    wait_until("a warm-up has loaded all queries of the reader", || {
-        restarted.kill();
-        evict_table_files(&restarted);
-        restarted.spawn();
-        wait_until("the follower is ready", || {
-            restarted.fetch_page("/ready").status == 200
-        });
-        hit_count = count_cache_hits(&restarted, READ_INDEXES);
-        let has_logged = |text| {
-            let log = restarted.read_stderr();
-            log.rsplit_once("server started").unwrap().1.contains(text)
-        };
-        wait_until("the warm-up is logged", || has_logged("query_count="));
-        has_logged("query_count=40")
+    restarted.spawn();
+    wait_until("the follower is ready", || {
+        restarted.fetch_page("/ready").status == 200
     });
 
+    let hit_count = count_cache_hits(&restarted, READ_INDEXES);
+    wait_until("the warm-up is logged", || {
+        restarted.read_stderr().contains("query_count=")
+    });
+    assert_contains(&restarted.read_stderr(), "query_count=40");
     assert!(hit_count >= 2 * READ_INDEXES.len() as u64, "{hit_count}");
 }
 
