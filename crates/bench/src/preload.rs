@@ -5,7 +5,7 @@ use std::ops::Range;
 use waybill_client::{Client, Result, Row, Transaction};
 
 use crate::ledger::{EventId, TABLES, TrackingNumber, append_rows, get_unix_micros, put_shipment};
-use crate::plain_commit::commit_import;
+use crate::plain_commit::{commit_import, create_table};
 use crate::text::scramble_bits;
 use crate::{LoadOptions, Shape, transfers, wide_rows};
 
@@ -14,15 +14,13 @@ const INDEXES_PER_IMPORT: u64 = 250_000;
 /// Creates what is missing. Returns the number of shipments or wide rows created.
 pub async fn prepare_ledger(client: &Client, options: &LoadOptions) -> Result<u64> {
     for (table, columns) in TABLES {
-        client.create_table(table, columns, None).await?;
+        create_table(client, table, columns).await?;
     }
     match options.shape {
         Shape::Scan => prepare_shipments(client, options).await,
         Shape::Transfer => transfers::prepare_accounts(client).await.map(|()| 0),
         Shape::HotColumn | Shape::AnyColumn | Shape::Replace => {
-            client
-                .create_table("wide_rows", &wide_rows::list_columns(), None)
-                .await?;
+            create_table(client, "wide_rows", &wide_rows::list_columns()).await?;
             let indexes = find_missing_indexes(client, "wide_rows", options.shipments).await?;
             import_rows(client, &indexes, |rows, index| {
                 wide_rows::put_row(rows, index, options.rows)

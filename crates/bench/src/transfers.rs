@@ -5,7 +5,7 @@ use waybill_client::ColumnType::{Int, Text};
 use waybill_client::{Client, Result, Row, encode_command};
 
 use crate::commits::Commit;
-use crate::plain_commit::commit_operations;
+use crate::plain_commit::{commit_operations, create_table};
 use crate::reply::{ReplyError, ReplyReader, ReplyResult, require_that};
 use crate::text::{format_hex, scramble_bits};
 
@@ -14,11 +14,9 @@ const ACCOUNTS: [&[u8]; 8] = [b"a0", b"a1", b"a2", b"a3", b"a4", b"a5", b"a6", b
 const INITIAL_BALANCE: i64 = 1_000_000_000_000;
 
 pub(crate) async fn prepare_accounts(client: &Client) -> Result<()> {
-    client
-        .create_table("accounts", &[("balance", Int)], None)
-        .await?;
+    create_table(client, "accounts", &[("balance", Int)]).await?;
     let columns = [("payer", Text), ("payee", Text), ("amount", Int)];
-    client.create_table("postings", &columns, None).await?;
+    create_table(client, "postings", &columns).await?;
     if client.get::<Row>("accounts", ACCOUNTS[0]).await?.is_none() {
         commit_operations(client, |command| {
             for account in ACCOUNTS {
