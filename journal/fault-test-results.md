@@ -104,7 +104,7 @@ Three backup tests each failed once on an overloaded machine, for unknown reason
 
 All runs used optimized builds without debug assertions, on one 32-core VM that other jobs loaded to 40 to 400.
 
-**118,870 new seeds: none lost a commit or gave a wrong answer, and seven violated `Progress`.** Five were waits of the product, which are fixed. One wait is needed, and
+**124,791 new seeds: none lost a commit or gave a wrong answer, and seven violated `Progress`.** Five were waits of the product, which are fixed. One wait is needed, and
 the simulated operator lacked its step. One is open, and the oracle now accepts it. [Each has its cause](simulation.md#sweeps-of-the-new-failover-protocol). They came about once in 17,000 seeds, up to the last builds, so more such waits are likely.
 No build has passed 100,000 seeds by itself.
 
@@ -116,14 +116,15 @@ No build has passed 100,000 seeds by itself.
 | `df9abfa3` | 13,551 | 1 |
 | `c9d912b0` | 16,361 | 0 |
 | `2ace67c2` | 14,697 | 1 |
-| `906a5cd8` | 11,603 | 0 |
+| `906a5cd8` | 12,705 | 0 |
+| `9fe7cf27` | 4,819 | 0 |
 
 | Mode | Its own k | The default | k = 0 | k = 2 |
 |---|--:|--:|--:|--:|
-| `transitions` | 30,200 | 15,540 | 23,380 | 9,970 |
-| `old-disks` | 6,290 | 4,060 | 8,360 | 2,160 |
+| `transitions` | 31,700 | 16,260 | 24,580 | 10,470 |
+| `old-disks` | 6,560 | 4,260 | 8,600 | 2,270 |
 
-The other modes had: `operands` 6,070, `random` 4,020, `failover` 3,130, `indexes` 2,090, `columns` 2,040, `small-disks` 1,280, `archive` 150, `repairs` 130. The mix favors the cheap modes: a seed of `transitions` takes 0.3 s, and one of `small-disks` 2.6 s.
+The other modes had: `operands` 6,310, `random` 4,240, `failover` 3,355, `columns` 2,170, `indexes` 2,160, `small-disks` 1,346, `archive` 260, `repairs` 250. The mix favors the cheap modes: a seed of `transitions` takes 0.3 s, and one of `small-disks` 2.6 s.
 
 | Run | Code | Result |
 |---|---|---|
@@ -132,6 +133,8 @@ The other modes had: `operands` 6,070, `random` 4,020, `failover` 3,130, `indexe
 | `large-log`, default | `c9d912b0` | Passed: 24.05 GB, replayed in 372 MiB |
 | `lagging-follower`, default | `c9d912b0` | Passed at 41,600 commits/s. 2.4 million commits were caught up in 14 s, and a re-seed took 11 s |
 | `lagging-follower --sync-followers 0` | `c9d912b0` | Passed at 40,900 commits/s: 19 s and 14 s |
+| `chain-crash`, default | `c9d912b0` | Passed: 5 power losses in a 200 MB import, at 42,000 commits/s |
+| `chain-crash --sync-followers 0` | `9fe7cf27` | Passed, at 44,000 commits/s |
 
 Four earlier runs of `chain-crash` reached no verdict. Two ran at once, and the checker's guard on free memory stopped both loads; with k = 0 the idle import then timed out, which the scenario reported as an absent import.
 One got too little CPU time, and one exceeded our time limit while its history was being checked.
