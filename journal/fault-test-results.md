@@ -104,7 +104,7 @@ Three backup tests each failed once on an overloaded machine, for unknown reason
 
 All runs used optimized builds without debug assertions, on one 32-core VM that other jobs loaded to 40 to 400.
 
-**124,791 new seeds: none lost a commit or gave a wrong answer, and seven violated `Progress`.** Five were waits of the product, which are fixed. One wait is needed, and
+**126,807 new seeds: none lost a commit or gave a wrong answer, and seven violated `Progress`.** Five were waits of the product, which are fixed. One wait is needed, and
 the simulated operator lacked its step. One is open, and the oracle now accepts it. [Each has its cause](simulation.md#sweeps-of-the-new-failover-protocol). They came about once in 17,000 seeds, up to the last builds, so more such waits are likely.
 No build has passed 100,000 seeds by itself.
 
@@ -117,19 +117,20 @@ No build has passed 100,000 seeds by itself.
 | `c9d912b0` | 16,361 | 0 |
 | `2ace67c2` | 14,697 | 1 |
 | `906a5cd8` | 12,705 | 0 |
-| `9fe7cf27` | 4,819 | 0 |
+| `9fe7cf27` | 6,835 | 0 |
 
 | Mode | Its own k | The default | k = 0 | k = 2 |
 |---|--:|--:|--:|--:|
-| `transitions` | 31,700 | 16,260 | 24,580 | 10,470 |
-| `old-disks` | 6,560 | 4,260 | 8,600 | 2,270 |
+| `transitions` | 32,150 | 16,740 | 24,820 | 10,620 |
+| `old-disks` | 6,620 | 4,320 | 8,760 | 2,330 |
 
-The other modes had: `operands` 6,310, `random` 4,240, `failover` 3,355, `columns` 2,170, `indexes` 2,160, `small-disks` 1,346, `archive` 260, `repairs` 250. The mix favors the cheap modes: a seed of `transitions` takes 0.3 s, and one of `small-disks` 2.6 s.
+The other modes had: `operands` 6,430, `random` 4,260, `failover` 3,435, `indexes` 2,190, `columns` 2,170, `small-disks` 1,382, `archive` 290, `repairs` 290. The mix favors the cheap modes: a seed of `transitions` takes 0.3 s, and one of `small-disks` 2.6 s.
 
 | Run | Code | Result |
 |---|---|---|
 | `benchmarks/lose-primary.py`: five default nodes on tmpfs, 40,000 commits/s and 150,000 reads/s | `df9abfa3` | 20 of 20 trials kept all of their 12.1 million acknowledged commits, with one election and no operator. The slowest commit of a trial took 171 to 289 ms |
 | The independent history checker with a network namespace and an ext4 volume per node, 70 s at 10,000 commits/s | `fe92d9ba` | No violation with the default (31 faults), k = 0 (32) and k = 2 (30) |
+| The same with other seeds | `9fe7cf27` | No violation in 27, 27 and 30 faults. In a first attempt k = 2 passed, and the other two ended without a verdict: the script could not unmount the volume of a stopped node (busy; cause not found) |
 | `large-log`, default | `c9d912b0` | Passed: 24.05 GB, replayed in 372 MiB |
 | `lagging-follower`, default | `c9d912b0` | Passed at 41,600 commits/s. 2.4 million commits were caught up in 14 s, and a re-seed took 11 s |
 | `lagging-follower --sync-followers 0` | `c9d912b0` | Passed at 40,900 commits/s: 19 s and 14 s |
