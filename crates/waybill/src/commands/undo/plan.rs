@@ -231,12 +231,16 @@ impl Plan {
     }
 }
 
-/// Returns the LSN that the commit with `id` has undone.
+/// Returns the LSN that the commit with `id` has undone, if the id is one that this command generates.
 pub fn parse_undone_lsn(id: &[u8]) -> Option<Lsn> {
-    let (lsn, _) = str::from_utf8(id.strip_prefix(b"undo-")?)
+    let (lsn, suffix) = str::from_utf8(id.strip_prefix(b"undo-")?)
         .ok()?
         .split_once('-')?;
-    lsn.parse().ok()
+    let (random, after_lsn) = suffix.split_once("@lsn")?;
+    let is_generated = random.len() == 24
+        && random.bytes().all(|byte| byte.is_ascii_hexdigit())
+        && after_lsn.parse::<Lsn>().is_ok();
+    lsn.parse().ok().filter(|_| is_generated)
 }
 
 /// Returns the length of the names and the values of `row`.

@@ -220,7 +220,8 @@ fn commits_are_undone_newest_first_and_an_undo_is_undone_too() {
     undo(first_lsn, "a,1,\n");
 
     let bad_lsn = fixture.commit(&["COMMIT - DELETE t a"]);
-    fixture.commit(&[&format!("COMMIT undo-{bad_lsn}-x PUT t a 0")]);
+    let later_lsn = fixture.commit(&["COMMIT - PUT t a 1 n 20"]);
+    fixture.commit(&[&format!("COMMIT undo-{later_lsn}-by-hand PUT t a 1 n 77")]);
     let output = fixture.undo(bad_lsn, "").expect_status(1);
     assert_eq!(list_lines(&output), ["a written"]);
 }
