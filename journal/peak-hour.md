@@ -7,9 +7,36 @@ One machine cannot answer it: five nodes need 100 GB of disk, and share that dis
 The second series asks whether smaller filters of commit ids, admission under overload and a denser row cache end the overloads of the first, with all defaults. One machine showed that only at a third of the size.
 Short runs come first, to find what binds, because a run with a growing backlog measures only that backlog.
 
-## Result
+## The second series
 
-**The hour is missed.** 150,000 commits/s held for 13 minutes, and not after the loss of the primary. Runs 1 to 3 were stopped once their backlog kept growing, so only run 4 reached the final check of the counters, after 91 million commits. No answer was wrong.
+**The hour is still missed.** With all defaults, 150,000 commits/s held for the 20 minutes until the loss of the primary, and not after it. The run lasted the whole hour, with 492 million commits, 60 imports,
+and 18 to 19 GB of tables in a cgroup of 1,650 MiB. No answer was wrong, and the counters matched at the end. The server is a profile-guided build of `57b19cb2`.
+
+| Minutes | 0 to 20 | 20 to 24 | 24 to 38 | 38 to 60 |
+|---|---|---|---|---|
+| What happened before | Cold start | The primary is killed, and its directory deleted; a successor serves after 0.2 s | We restart the read generators | We promote another voter, and restart them again |
+| Commits/s | **150,000** | 104,000 | 129,000 | 135,000 |
+| Time for 10 million commits, s | 67, as offered | 96 | 78 | 74 |
+| Its limit, s: the CPU time of the primary's threads on 8 cores | 33, at 26 µs per commit | 59 | 47 | 48 |
+| Typical commit; p99; worst window's p99, ms | 29; 118; 5,562 | Backlog of 72 s | 191 s | 324 s |
+| Its limit, ms, as in the first series | About 6 | | | |
+| Reads/s answered, of 150,000; typical; p99, ms | 148,500; 8.4; 114 | 143,600; 7.5; 231 | 147,300; 8.2; 134 | 142,200; 11; 150 |
+| Windows with a lag above 1 s; the worst | 8 of 119; 1.7 s | 0 of 20; 0.7 s | 7 of 84; 10 s | 19 of 131; 6.8 s |
+| Primary, of 8 cores: its threads; tunnels and kernel; withheld; idle | 4.0; 1.0; 0.9; 2.1 | 4.9; 1.1; 0.8; 1.2 | 4.8; 0.9; 1.2; 1.2 | 5.2; 1.0; 0.6; 1.2 |
+| Primary: row cache, MiB; its misses/s; disk reads/s | 357; 9,700; 15,400 | 333; 12,200; 25,200 | 282; 12,400; 22,600 | 280; 12,900; 24,500 |
+
+The primary's figures of the first column are of minutes 10 to 19. [Smaller filters of commit ids](commit-id-filters.md) and [fewer misses on followers](follower-misses.md) ended the decline that the default retention of ids had caused.
+
+- **The successor kept its readers.** It answered 31,000 reads/s, because the generator left a promoted follower only once the former primary was back. Restarting the readers raised its rate from 105,000 to 153,000/s at first.
+  Since this run, the generator and both clients move away, and [a primary that is behind refuses such reads](commit-admission.md#reads-on-the-new-primary).
+- **An overloaded primary has no margin on these machines.** It reached 110,000 to 130,000 commits/s while its host withheld 0.6 to 1.8 cores, and 165,000 to 177,000 while it withheld under 0.3. A commit then costs 38 µs in place of 26.
+  Our guess that the first successor was merely a slow machine was wrong: the second did no better. A core stays idle in that state, and we do not know why.
+- **Disks that are nearly full let runs pile up.** With about 1 GB of 24 free, one follower had up to 224 runs, where 20 to 60 are usual.
+- Single commits took 19 to 69 s during one short backlog, [probably through lost packets](commit-admission.md#on-separate-machines).
+
+## The first series
+
+150,000 commits/s held for 13 minutes, and not after the loss of the primary. Runs 1 to 3 were stopped once their backlog kept growing, so only run 4 reached the final check of the counters, after 91 million commits. No answer was wrong.
 
 | Run | Commit | Cgroup; tables | Commit ids | Before the loss | After the loss of the primary |
 |---|---|---|---|---|---|
@@ -20,7 +47,7 @@ Short runs come first, to find what binds, because a run with a growing backlog 
 
 Runs 2 to 4 have `--log-retention 1GiB`, because the disks have 24 GB. They share one database, and all nodes were killed between them. After the first of those kills, commits were possible 2.1 s after the start.
 
-## Where the time goes
+### Where the time goes
 
 Run 3: its minutes 4 to 13, and the ten after the loss. Latencies are medians over the 10 s windows.
 
@@ -45,19 +72,19 @@ Run 3: its minutes 4 to 13, and the ten after the loss. Latencies are medians ov
 The stages add up to 17 ms of the typical 29. The rest is the client's round trip, and the time in the sockets, which the trace does not see.
 The exposure of a commit on half and on all of the followers was not measured again.
 
-## What binds
+### What binds
 
 - **The primary's CPU time for cold rows, and an overload that sustains itself.** A new primary starts with a colder cache, so it falls behind. It then holds 48,000 commits in flight, whose buffers and longer imports
-  shrink the row cache further, and it reads the disk twice as often per commit. Merges fall behind too, so each lookup probes more runs. Admitting fewer commits at once, and pausing imports while there is a backlog, are left to try.
+  shrink the row cache further, and it reads the disk twice as often per commit. Merges fall behind too, so each lookup probes more runs. [Admission](commit-admission.md) followed from this.
 - **Commit ids take a fixed 320 MiB** at this rate. That is a fifth of these nodes, but half a percent of one with 64 GB. [The memory of the hour](memory-of-the-hour.md) has the other shares.
 - **The last follower had a slower disk.** For the lag of 14 s, its disk took 72 MB/s at a queue of 69, while the others took twice that.
 - **Followers refuse reads** at about 45,000 disk reads/s, mostly while three of them carry the load of four.
 
-## What else the runs found
+### What else the runs found
 
 | Finding | Outcome |
 |---|---|
-| The primary resigned for slow syncs during the preload, after one probe, and so aborted an import | Beside imports it now [waits 6 s](hand-over.md). In run 2 it then resigned after a stall, and the slowest commit took 7 s |
+| The primary resigned for slow syncs during the preload, after one probe, and so aborted an import | Beside imports it now [waits 6 s](hand-over.md). In run 2 it then resigned after a stall; a commit of 7 s, first blamed on that, came 20 s earlier |
 | One read generator reached only 135,000 reads/s | Its machine's tunnel was saturated. Runs 2 to 4 have three |
 | 4 to 15% of the reads were refused while CPUs were idle | One ring took most cold reads. With that fixed, run 4 refused 0.1% with four followers at 101,000 commits/s, but 6% with three |
 | Single commits took 45 and 88 s while p99 was 2 to 8 s | [Outdated prefetches](resumed-prefetch.md) stayed in a serial backlog. In run 4 the slowest commit was at most 13 s above p99, and usually under 1 s |

@@ -107,7 +107,7 @@ No run reported the end of the third index's build. The run at 40,000/s with alm
 ## After early shipping, early replies and even bulk writes
 
 One machine with k = 1, three alternating runs, without profile-guided optimization. A run lasts 20 s at 40,000/s and 30 s at 150,000/s, and has one import. Steal time was 1.2% in the first run of `13509e9`, and otherwise at most 0.1%.
-[The peak hour](peak-hour.md#where-the-time-goes) has the table for separate machines and data beyond memory.
+[The peak hour](peak-hour.md#where-the-time-goes) has the table for separate machines and data beyond memory, and [a later one](peak-hour.md#the-second-series).
 
 | | 40,000/s: `13509e9` | `017b6f53` | 150,000/s: `13509e9` | `017b6f53` |
 |---|---|---|---|---|
