@@ -104,7 +104,7 @@ Three backup tests each failed once on an overloaded machine, for unknown reason
 
 All runs used optimized builds without debug assertions, on one 32-core VM that other jobs loaded to 40 to 400.
 
-**126,807 new seeds: none lost a commit or gave a wrong answer, and seven violated `Progress`.** Five were waits of the product, which are fixed. One wait is needed, and
+**127,177 new seeds: none lost a commit or gave a wrong answer, and seven violated `Progress`.** Five were waits of the product, which are fixed. One wait is needed, and
 the simulated operator lacked its step. One is open, and the oracle now accepts it. [Each has its cause](simulation.md#sweeps-of-the-new-failover-protocol). They came about once in 17,000 seeds, up to the last builds, so more such waits are likely.
 No build has passed 100,000 seeds by itself.
 
@@ -117,14 +117,14 @@ No build has passed 100,000 seeds by itself.
 | `c9d912b0` | 16,361 | 0 |
 | `2ace67c2` | 14,697 | 1 |
 | `906a5cd8` | 12,705 | 0 |
-| `9fe7cf27` | 6,835 | 0 |
+| `9fe7cf27` | 7,205 | 0 |
 
 | Mode | Its own k | The default | k = 0 | k = 2 |
 |---|--:|--:|--:|--:|
-| `transitions` | 32,150 | 16,740 | 24,820 | 10,620 |
-| `old-disks` | 6,620 | 4,320 | 8,760 | 2,330 |
+| `transitions` | 32,300 | 16,820 | 24,820 | 10,620 |
+| `old-disks` | 6,680 | 4,320 | 8,760 | 2,330 |
 
-The other modes had: `operands` 6,430, `random` 4,260, `failover` 3,435, `indexes` 2,190, `columns` 2,170, `small-disks` 1,382, `archive` 290, `repairs` 290. The mix favors the cheap modes: a seed of `transitions` takes 0.3 s, and one of `small-disks` 2.6 s.
+The other modes had: `operands` 6,430, `random` 4,320, `failover` 3,455, `indexes` 2,190, `columns` 2,170, `small-disks` 1,382, `archive` 290, `repairs` 290. The mix favors the cheap modes: a seed of `transitions` takes 0.3 s, and one of `small-disks` 2.6 s.
 
 | Run | Code | Result |
 |---|---|---|
@@ -132,6 +132,7 @@ The other modes had: `operands` 6,430, `random` 4,260, `failover` 3,435, `indexe
 | The independent history checker with a network namespace and an ext4 volume per node, 70 s at 10,000 commits/s | `fe92d9ba` | No violation with the default (31 faults), k = 0 (32) and k = 2 (30) |
 | The same with other seeds | `9fe7cf27` | No violation in 27, 27 and 30 faults. In a first attempt k = 2 passed, and the other two ended without a verdict: the script could not unmount the volume of a stopped node (busy; cause not found) |
 | `large-log`, default | `c9d912b0` | Passed: 24.05 GB, replayed in 372 MiB |
+| `large-log --sync-followers 0` | `9fe7cf27` | Passed: 22.85 GB, replayed in 374 MiB |
 | `lagging-follower`, default | `c9d912b0` | Passed at 41,600 commits/s. 2.4 million commits were caught up in 14 s, and a re-seed took 11 s |
 | `lagging-follower --sync-followers 0` | `c9d912b0` | Passed at 40,900 commits/s: 19 s and 14 s |
 | `chain-crash`, default | `c9d912b0` | Passed: 5 power losses in a 200 MB import, at 42,000 commits/s |
