@@ -117,3 +117,22 @@ It now leaves any node that the client has avoided for 2 s. In a small local run
 The clients choose a node for each read, so they had no such fault. But reading them showed another: one refusal suspended a follower for a second, and a suspended follower ranked below the primary.
 With a few percent of refusals on every follower, nearly all reads would have gone to the primary. An overloaded follower now ranks between the other followers and the primary.
 The price is that an idle primary no longer relieves a single overloaded follower.
+
+## On a quiet machine: all four targets are missed
+
+e095f980 on 32 cores, three runs each, with at most 0.6% of steal time in the first two rows.
+
+| Load | Earlier build | Now | Target |
+|---|---|---|---|
+| CPU time of the threads that serve 37,500 reads/s, beside 40,000 commits/s for 15 s, µs per read | `13509e9`: 19.9, 19.4, 19.1 | 22.1, 22.1, 22.4 | 12 |
+| Uncached reads, thousands/s | `154fe1c`: 785, 867, 829 | 753, 777, 809 | 1.0 of it; this is 0.90 to 0.98 |
+| `benchmarks/cold-histories.sh` for 30 s: reads answered, thousands/s of 150, by window | Not run | 84, 30, 102; 74, 43, 39; 103, 113, 92 | All |
+| Its restarted follower: read p99 in the first five seconds, ms | Not run | 140, 85, 14, 10.5, 5.5, in one run | 10 |
+
+**A read from memory costs 14% more than at `13509e9`, and we do not know why.** The builds between them were not timed. In 15 s, over a quarter of the lookups are first reads, which no change here makes cheaper, and which now encode their rows.
+
+The five nodes began with cold caches and 28 to 55 runs. Their disk gave 52,000 to 55,000 reads/s at a queue of 256, with 186 to 327 MB/s of writes, and the host withheld 0.5 to 1.5 cores.
+After 30 s a row cache had only 99 to 134 MiB, so these runs measure a start and not the steady state. Commit p99 was 83 to 665 ms, and no answer was wrong.
+In three windows nothing was refused, although reads waited for 10 s and more in the generator. We suspect that its 16 reads per connection leave too few of them pending to begin an overload.
+
+The restarted follower was ready after 6.7 to 8.9 s, and its source had that small cache. In two of the three runs, the generator printed no window afterwards, for a reason that the run did not keep.
