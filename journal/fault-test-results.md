@@ -140,3 +140,27 @@ The other modes had: `operands` 6,430, `random` 4,320, `failover` 3,455, `indexe
 
 Four earlier runs of `chain-crash` reached no verdict. Two ran at once, and the checker's guard on free memory stopped both loads; with k = 0 the idle import then timed out, which the scenario reported as an absent import.
 One got too little CPU time, and one exceeded our time limit while its history was being checked.
+
+## Independent checks of undo, erasure and the id filters
+
+A tester who had written none of the code found no lost commit, no commit that applied twice and no wrong read.
+
+| Area | Count |
+|---|---|
+| Commit ids at 512 MiB, with promotions of followers without a vote, kills and re-seeds | 9.0 million ids, 3.8 million resends |
+| Cold rows against a model, with purges and `--log-max-age` | 65 faults, 473,895 commits, 201,608 reads |
+| Hot prefixes at their LSN | 812,398 queries |
+| Guards in imports | 2,900 rounds; 161,300 duplicated increments with 8 kills |
+| Undo | 56 rounds, 427 chained undos, 15 interrupted runs |
+| Erasure | 112 random ones, of which 3 timed out behind a starved sweep; 3 runs of the manual's procedure |
+| A secured cluster from the manual alone, with ioredis | 1,347 increments through 5 faults; one right was missing from the manual |
+
+Five further runs exceeded the scripts' time limits. Of 11 findings in [undo](undo.md) and [erasure](erasure.md), nine are fixed, and two undo cases are refused with a clear error.
+The worst wrote a purged column back into the files, reported an undo as done, and let an undo overwrite a write whose id looked like an undo's.
+
+A reader compared every changed test since `b60a7f7c`, and accepted the ten bug scripts whose set-up the new default had changed. Four tests had become weaker after failures under load, and are restored. These remain:
+
+- `ForkedSnapshot` is a new exemption from the simulation's check of progress.
+- `reads_that_saturate_the_cores_are_refused` waits 120 s in place of 1 s. Only unit tests check the timing.
+- Nearly all process tests start at LSN 1, as `waybill cluster` does, and so skip the gap after a separate `init`.
+- Two claims about the memory budget have lost their unit tests.

@@ -10,7 +10,7 @@ Short runs come first, to find what binds, because a run with a growing backlog 
 ## The second series
 
 **The hour is still missed.** With all defaults, 150,000 commits/s held for the 20 minutes until the loss of the primary, and not after it. The run lasted the whole hour, with 492 million commits, 60 imports,
-and 18 to 19 GB of tables in a cgroup of 1,650 MiB. No answer was wrong, and the counters matched at the end. The server is a profile-guided build of `57b19cb2`.
+and 18 to 19 GB of tables in a cgroup of 1,650 MiB. No answer was wrong, and the primary's counters matched the acknowledged commits at the end. The server is a profile-guided build of `57b19cb2`.
 
 | Minutes | 0 to 20 | 20 to 24 | 24 to 38 | 38 to 60 |
 |---|---|---|---|---|

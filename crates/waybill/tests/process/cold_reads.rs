@@ -98,11 +98,7 @@ fn burst_of_cold_reads_stays_within_the_descriptors_of_table_files() {
     };
     let generate_read = |()| format!("READ{}", (0..8).map(generate_query).collect::<String>());
     let is_answer = |reply: &str| {
-        let overloads = [
-            "TRYAGAIN the disk is overloaded",
-            "TRYAGAIN the read has run for",
-        ];
-        let is_refused = overloads.iter().any(|start| reply.starts_with(start));
+        let is_refused = reply.starts_with("TRYAGAIN the disk is overloaded");
         assert!(reply.starts_with('[') || is_refused, "{reply}");
         !is_refused
     };
