@@ -181,6 +181,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [The removal of a cut-off voter let a deposed primary pass `MAXLAG`](bug-removed-voter-leaves-lease.md)
 - [`repair` found no damage in a directory that recovery rejects](bug-repair-accepts-foreign-files.md)
 - [`repair` discarded the log before the checkpoint](bug-repair-discards-retained-log.md)
+- [A repair during an election waited two minutes](bug-repair-extrapolates-gap.md)
 - [A row lost columns after an online repair](bug-repair-keeps-unstable-fold.md)
 - [A repair of the primary asked only the listed follower](bug-repair-misses-followers.md)
 - [`repair` refused a former primary with uncommitted frames](bug-repair-replaces-uncommitted-frames.md)

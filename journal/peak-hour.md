@@ -34,6 +34,9 @@ The primary's figures of the first column are of minutes 10 to 19. [Smaller filt
 - **Disks that are nearly full let runs pile up.** With about 1 GB of 24 free, one follower had up to 224 runs, where 20 to 60 are usual.
 - Single commits took 19 to 69 s during one short backlog, [probably through lost packets](commit-admission.md#on-separate-machines).
 
+A second run, of `633f9ed5` with the earlier profile, held 150,000 commits/s for the 12 minutes until the loss. The successor then answered almost no reads, so that fix works.
+It reached 147,000 commits/s in its first minute and 113,000 to 152,000 in the next eleven, while its host withheld 0.1 to 2.2 cores. We stopped the run at a backlog of 74 s. The missing margin is what binds now.
+
 ## The first series
 
 150,000 commits/s held for 13 minutes, and not after the loss of the primary. Runs 1 to 3 were stopped once their backlog kept growing, so only run 4 reached the final check of the counters, after 91 million commits. No answer was wrong.

@@ -147,15 +147,15 @@ impl Attempt<'_> {
 
     /// Returns the LSN of idle nodes, or one that busy nodes reach soon after they are told of it.
     async fn choose_lsn(&self, peers: &mut [RepairPeer]) -> Lsn {
-        let mut lsns = [0; 2];
-        for (lsn, delay) in lsns.iter_mut().zip([Duration::ZERO, POLL_INTERVAL]) {
+        let mut lsns = [0; 3];
+        let delays = [Duration::ZERO, POLL_INTERVAL, POLL_INTERVAL];
+        for (lsn, delay) in lsns.iter_mut().zip(delays) {
             sleep(delay).await;
             join_all(peers.iter_mut().map(RepairPeer::sample_lsn)).await;
             let peer_lsns = peers.iter().map(|peer| peer.applied_lsn);
             *lsn = peer_lsns.fold(self.database.get_applied_lsn(), Lsn::max);
         }
-        let lead_factor = 2 << (self.failure_count % 4);
-        lsns[1].saturating_add(lsns[1].saturating_sub(lsns[0]).saturating_mul(lead_factor))
+        extrapolate_lsn(lsns, 2 << (self.failure_count % 4))
     }
 
     async fn wait_until_ready(&self, mut repair: TableRepair, lsn: Lsn) -> Result<TableRepair> {
@@ -184,6 +184,14 @@ impl Attempt<'_> {
     }
 }
 
+/// Returns the LSN that is expected `interval_count` intervals after the last of the equidistant
+/// `samples`. The smaller increase counts, because the other can contain the gap of an election.
+fn extrapolate_lsn(samples: [Lsn; 3], interval_count: u64) -> Lsn {
+    let [first, second, third] = samples;
+    let increase = (second.saturating_sub(first)).min(third.saturating_sub(second));
+    third.saturating_add(increase.saturating_mul(interval_count))
+}
+
 /// Runs `step` on a blocking thread.
 async fn run_step<T: Send + 'static>(
     mut repair: TableRepair,
@@ -194,4 +202,18 @@ async fn run_step<T: Send + 'static>(
         (repair, output)
     });
     Ok(task.await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::extrapolate_lsn;
+
+    #[test]
+    fn gap_of_an_election_is_not_extrapolated() {
+        let gap = 1 << 24;
+        assert_eq!(extrapolate_lsn([100, 110, 120], 2), 140);
+        assert_eq!(extrapolate_lsn([100, 110, gap + 120], 2), gap + 140);
+        assert_eq!(extrapolate_lsn([100, gap + 110, gap + 120], 2), gap + 140);
+        assert_eq!(extrapolate_lsn([100, 100, 100], 2), 100);
+    }
 }
