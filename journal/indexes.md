@@ -115,3 +115,34 @@ A count decoded and merged every key, at about 120 ns each. While one run suppli
 | All depots, the same | 122, 114 | 128, 118 |
 
 Entries in memtables, or spread evenly over several runs, gain nothing. The comparison asks directly after the builds, while PostgreSQL gets a `VACUUM` first, so its counts of all depots are still slower there.
+
+## Three rounds on a dedicated machine
+
+Since then, a count skips through memtables too, and Python decodes `PACKED` replies. A build starts at once and takes larger steps while no commit arrives, and the clients poll for its end more often.
+These are medians of three rounds of `benchmarks/peers/indexes.py` at d8f7b8b0, on 32 cores. In the third round both systems were up to twice as slow. Questions are in ms, from Python with dataclasses on both sides.
+
+| | Waybill | PostgreSQL | Rounds in which Waybill was slower |
+|---|--:|--:|--:|
+| Building the indexes, s | 1.95 | 2.33 | 0 |
+| One order | **0.15** | 0.13 | 2 |
+| A small customer | 0.80 | 1.25 | 0 |
+| A depot and status | **1.67** | 1.22 | 1 |
+| A customer with 47,560 rows | 236 | 251 | 2 |
+| The same as plain values | 151 | 188 | 1 |
+| The same, received | 43 | 70 | 0 |
+| The same through `redis-cli` and `psql` | **371** | 173 | 3 |
+| Count of stuck parcels | 2.22 | 2.65 | 0 |
+| Counts of all depots | 47 | 60 | 1 |
+
+The other three questions for rows were faster through `redis-cli` in each round. Only the first round had writes: 127,590 scans/s against 16,630, and an import of 3.05 s against 16.27.
+After them, one order (0.15 against 0.14), the small customer (1.83 against 1.36) and the large one (531 against 469) were slower, and the other three questions faster.
+
+**The ledger load with two indexes misses its pass mark.** With `DISTURBANCE=index-build`, five nodes on one disk and 40,000 commits/s for 20 s, no window of three runs passed, and the third index was not built by the end.
+
+| Steal | p50, ms | p99, ms | Primary's CPU time per commit, µs | Rows built |
+|--:|--:|--:|--:|--:|
+| 0.1% | 4.5 | 15.1 | 100 | 736,256 |
+| 4.9% | 6.1 | 22.0 | 94 | 680,960 |
+| 23.9% | 19.0 | 58.3 | 86 | 110,592 |
+
+No run without the build or without indexes was made on that host, so the cause is not isolated.

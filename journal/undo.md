@@ -46,3 +46,15 @@ The trial's case, with 100,000 more rows, a unique index, the ledger load and a 
 The first test of a failover paused the process between two probes, and on a busy machine the undo committed first. Now another import uses up the guards, so its parts wait until the primary is killed.
 
 The keys of one commit rarely share a prefix, so the restore of the old rows takes up to 1,024 prefixes instead of one.
+
+## Beside the ledger load
+
+`DISTURBANCE=history` runs backups, an undo and a purge beside 40,000 commits/s for 40 s, here with `--log-max-age 20s` and five nodes on one disk. **All three runs at d8f7b8b0 missed the pass mark.**
+
+| Steal | Windows that pass | p50, ms | p99, ms | Undo, s | Purge, s |
+|--:|--:|--:|--:|--:|--:|
+| 0.0% | 3 of 4 | 3.4 | 23.7 | 13.0 | 30.4 |
+| 1.8% | 0 of 4 | 5.3 | 31.9 | 11.0 | 29.0 |
+| 14.6% | 0 of 4 | 8.9 | 61.6 | 16.1 | 31.9 |
+
+No run without the commands was made on that host, so the cause is not isolated. The export, the tail and the expiry follow the purge, which ended at or after the end of the load, so these runs say nothing about them.
