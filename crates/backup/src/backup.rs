@@ -4,6 +4,16 @@
 //! - A backup succeeds only after an audit has shown that its end can be restored.
 //! - A single backup succeeds only with every commit that was acknowledged before its start.
 //! - The repository is the only state, so a backup that is interrupted resumes on any node.
+//!
+//! | Event | Reaction |
+//! |---|---|
+//! | The node fails | Tries the listed nodes, and then those that any node has named |
+//! | The node is stale | Tries the others. If all are stale, stores what they have, and a single backup fails |
+//! | No node retains the next frame | Asks each once more, and continues from a new checkpoint behind a gap |
+//! | A promotion discards archived commits | Continues from the new primary's checkpoint. The earlier end stays, and nothing is removed, until the new history has passed it |
+//! | A table file is damaged | Reports it to the node. A continuous backup archives the log until the repair |
+//! | A primary's log ends below the archived one | Tries the others. A continuous backup waits until the followers confirm that primary, and then fails |
+//! | Another database, or a refused password | A continuous backup fails once most nodes, and most listed ones, refuse it. For a password, the listed ones suffice if the last source refuses it too |
 
 use std::collections::HashMap;
 use std::fmt;

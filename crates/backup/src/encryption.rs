@@ -9,6 +9,9 @@
 //! Each object has a key of its own, derived from its path with HKDF-SHA256. The associated data are
 //! the first 16 bytes, the index of the block, and whether it is the last. So no block can be changed,
 //! moved or cut off, and any range can be read by itself.
+//!
+//! The magic is the salt of the derivation, and the path its info. In the associated data, the index
+//! has 8 little-endian bytes, and a final byte is 1 for the last block and otherwise 0.
 
 use std::fmt;
 use std::ops::Range;

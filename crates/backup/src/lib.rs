@@ -1,4 +1,4 @@
-//! Backup, point-in-time restore and repair. `docs/backup.md` describes their use.
+//! Backup, point-in-time restore and repair. `docs/backup.md` and `docs/history.md` describe their use.
 //!
 //! All three move the two things that a seed moves, unchanged: a checkpoint's files, and log frames.
 //!

@@ -1,6 +1,14 @@
 //! The objects that a backup adds to a repository, and their names.
 //!
 //! A name is a list of decimal numbers. Format version 1 wrote only the leading ones.
+//!
+//! ```text
+//! log/FIRST-LAST-PREVIOUS-CHECKSUM-MAX_TIME-MIN_TIME-EPOCH_COUNT-LENGTH-ID
+//! checkpoints/POSITION-COMMIT-REPLAY_AFTER-TIME-ID
+//! tables/CHECKSUM-LENGTH-ID
+//! ```
+//!
+//! `ID` is an `UploadId`. `LENGTH` is that of the plain text, also in an encrypted repository.
 
 use object_store::ObjectMeta;
 use object_store::path::Path as ObjectPath;

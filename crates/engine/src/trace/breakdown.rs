@@ -6,9 +6,23 @@ use waybill_wal::Lsn;
 
 use super::{ActivitySet, Micros, Milestone, Trace};
 
-/// A part of the latency of a commit. `docs/operations.md` describes each.
+/// A part of the latency of a commit. A stage that runs beside another counts only for the time by
+/// which it ends later. The wait in the socket, before the request is parsed, is in none.
+///
+/// | Stage | Lasts until |
+/// |---|---|
+/// | `Execute` | The rows are read and the operations have run |
+/// | `Queue`, `Sequence` | The sequencer takes the commit, and gives it its LSN |
+/// | `PreviousGroup` | The log writer takes it |
+/// | `Sync`, `Witness` | Its group is synced, and witnessed |
+/// | `Ship` | It is queued for a voter |
+/// | `Network` | The voter has received it. This includes the way back |
+/// | `VoterQueue`, `VoterSync`, `VoterWitness` | The first voter to report it takes, syncs and witnesses it |
+/// | `Quorum` | Enough voters have reported it |
+/// | `Replay` | Its reply is released |
+/// | `Reply` | Its I/O thread encodes the reply |
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[expect(missing_docs, reason = "the manual defines the stages")]
+#[expect(missing_docs, reason = "the table above defines the stages")]
 pub enum CommitStage {
     Execute,
     Queue,
