@@ -24,3 +24,11 @@ and overlapping pauses. A longer pair before them had pauses of 2.4 s on `154fe1
 |---|---|---|
 | `154fe1c` | 93, 97, 106, 97 | 1.4, 1.6, 2.3, 1.7 |
 | `22bc090` | 93, 99, 100, 94 | 1.8, 3.2, 1.6, 0.7 |
+
+**Measurements.** `benchmarks/scale/many-tables.py` writes rows of 1 kB over one connection, which limits it to about 43 MB/s. One run each, on tmpfs:
+
+| Tables | `--memory-limit` | MB/s | Slowest commit |
+|--:|---|--:|--:|
+| 400 | `512MiB` | 42 | 0.07 s |
+| 4,000 | `4GiB` | 43 | 0.06 s |
+| 4,000 | `512MiB` | 12 | 1.2 s |

@@ -263,3 +263,14 @@ moves the row to another file before its excerpt is used. The primary never read
 It read each 128 MiB file at full speed through the page cache, which displaced live pages. It now
 uses direct reads, paced like other bulk I/O, and so also checks the device instead of the cached copy. `docs/scaling.md`
 has its effect on commits.
+
+## Disk reads of one tracking read
+
+A cold tracking read takes one round: one disk read for the shipment, one for its patch if that is in another run, and one for each run that holds some of its events.
+The counts are the same in both directions.
+
+| Runs with a shipment's 10 events | Disk reads | Rounds | Option of the example `cold_reads` |
+|---|--:|--:|---|
+| One | 2.03 | 1.01 | `--lifetime 1000` |
+| One or two | 2.4 | 1.01 | `--lifetime 40000` |
+| Two or three | 3.2 | 1.01 | `--lifetime 400000` |

@@ -30,7 +30,7 @@ shared tunnel with a round trip of 2 to 5 ms, and 27 to 305 MB/s per connection.
 every run. The figures come from several builds; the journals on [scaling](scaling.md) and
 [cold reads](cold-reads.md) say what changed between them.
 
-The load is [`waybill bench`](../docs/command-line.md#bench), which checks every answer. The scripts are in
+The load is [`waybill bench`](../docs/bench.md), which checks every answer. The scripts are in
 `benchmarks/scale/`:
 
 | Script | Purpose |
@@ -359,7 +359,7 @@ limit-memory.sh /sys/fs/cgroup/waybill 1300M waybill serve --data-dir DIR
 waybill bench --shipments 56000000 --mix recent
 ```
 
-The load is [`waybill bench`](../docs/command-line.md#bench), which checks every answer. The scripts are in
+The load is [`waybill bench`](../docs/bench.md), which checks every answer. The scripts are in
 `benchmarks/scale/`:
 
 | Script | Purpose |

@@ -114,3 +114,25 @@ saving is only about 30%, and RocksDB writes less.
 
 The comparison says nothing about data that exceeds memory, write amplification at 2 TB, many
 concurrent readers, or latency during compaction. RocksDB has many more tuning options than these.
+
+## Costs of the store by itself
+
+CPU time on one thread of a 32-core AMD EPYC VM that was running other jobs, as the range of three
+runs. The load is 1 million imported shipments and 3.5 million commits of four rows, with one checked
+tracking read per ten commits.
+
+```sh
+cargo run --release -p waybill-store --example ledger -- --directory DIR --commit-count 3500000
+```
+
+| Operation | CPU |
+|---|---|
+| Write and publish, per commit | 1.6 to 1.7 µs |
+| Flush, per commit | 0.6 µs |
+| Compaction, per commit (write amplification 1.6) | 0.5 µs |
+| Lookup of a shipment to update | 1.4 to 1.5 µs |
+| Tracking read: lookup, and scan of 10 events | 4.6 to 4.7 µs |
+
+For 2 TB of scattered inserts in flushes of 70 to 200 MB, a simulation of the size rule gives a write amplification of 3.0 to 3.8, with
+30 to 32 runs on average and 63 at most. A pause after every flush raises it to 7.1, and cold scans can raise it further: `cargo test -p waybill-store --lib tiering -- --nocapture`.
+The example `scale` times 8,850 files and 500,000 range tombstones.

@@ -1,6 +1,6 @@
 # The cost of TLS
 
-TLS adds up to 2 µs (9%) of CPU time to a read of the [ledger load](../docs/command-line.md#bench), and lowers the peak
+TLS adds up to 2 µs (9%) of CPU time to a read of the [ledger load](../docs/bench.md), and lowers the peak
 read rate by 14 to 20%. Its cost to a commit and to latency is below the variation between runs. These are three alternating
 runs each of five nodes and the generator, which share an otherwise idle 32-core VM and one disk.
 

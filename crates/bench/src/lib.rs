@@ -4,6 +4,10 @@
 //! The generator shares a machine with the nodes that it measures, so commits and reads bypass
 //! the client: each thread runs one event loop that allocates nothing per request and checks
 //! replies in the receive buffer. Imports and lag probes use the client, on threads of their own.
+//!
+//! The load follows a failover with the client's routing. Reads leave a dead follower at once, a silent
+//! one after `--read-timeout-ms`, and a node that the clients have avoided for 2 s, such as a new primary.
+//! A timeout of 20 ms resembles the clients' hedged reads. `docs/bench.md` lists the checks.
 
 mod audit;
 mod background;

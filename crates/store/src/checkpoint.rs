@@ -1,4 +1,11 @@
 //! Checkpoints, and the operations on a store directory that need no open store.
+//!
+//! | Failure | Result |
+//! |---|---|
+//! | A crash | The last durable checkpoint opens. Unlisted files are removed once the log is verified |
+//! | A missing or damaged manifest or base; a missing, short or swapped file without a damage marker | Opening fails as corruption, and changes no file |
+//! | A block with a valid checksum but invalid contents, or four reads that fail with `EIO` | The block counts as damaged. Until its repair, only newer runs are merged |
+//! | A full disk or an I/O error | The step's files are removed, and it can be repeated. Files that an uncertain manifest lists stay until a later one is durable |
 
 use std::fmt;
 use std::path::Path;

@@ -15,6 +15,15 @@
 //! - An id is in the index before a view with its commit is published.
 //! - A part of a generation leaves memory only once a published view has it.
 //! - A generation is dropped only once the sequencer can see that all its ids have expired.
+//!
+//! | Part | Bytes per id | In memory |
+//! |---|--:|---|
+//! | Record | 25 | No |
+//! | Tag | 2.5 | Until its generation has a filter |
+//! | Locator | 5 | Until its generation is stored |
+//! | Filter | 1.5 | While the budget allows, the newest first. Otherwise each lookup reads one row of its generation |
+//!
+//! A follower with a memory limit below 2 GiB loads no filters until it is promoted, or becomes a synchronous voter.
 
 mod conflict_lsns;
 mod filter;

@@ -5,6 +5,9 @@
 //! amplification by the logarithm of the table size. That ratio is high, and so leaves many runs.
 //! A much lower one applies where an idle disk makes the merge free, or cold scans have paid for it.
 //! `journal/merge-policy.md` has the measurements.
+//!
+//! The merge with the least input per removed run goes first. In a table with too many runs, the ratio
+//! is lowered until some of them qualify.
 
 use std::ops::Range;
 

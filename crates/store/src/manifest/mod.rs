@@ -1,4 +1,7 @@
 //! The stored form of a checkpoint: a sealed file with a postcard-encoded [`Manifest`].
+//!
+//! It has the LSN, the engine's metadata, and each table's options and runs, with the length, checksum
+//! and key range of every file. Seeds and backups always get a whole manifest, never a delta.
 
 pub(crate) mod delta;
 mod version_1;

@@ -4,6 +4,8 @@
 //! discard, which can occupy the device for as long as the write did, and new pages.
 //!
 //! A spare keeps its old name, which no durable manifest lists, so a restart removes it.
+//!
+//! Spares are released once the node is idle, and leave the page cache at once if reads have recently missed it.
 
 use std::collections::BTreeSet;
 
