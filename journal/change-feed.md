@@ -55,3 +55,12 @@ changes. Release build, three runs, on a machine with a load average of 46.
 
 One consumer thus read about 200,000 changes/s. The target's 40,000 commits/s are about 160,000 changes/s, so
 one `tail` keeps up with that load but not with ten times as much: it requests, parses and prints in turn.
+
+## Speed of `tail`
+
+With a primary and one follower on 16 reserved cores of a busy 32-core VM, and their data on tmpfs:
+
+| Command | Result |
+|---|---|
+| `waybill tail --after 0 --once` over an import of one million rows with four columns | 1.07, 0.98 and 0.88 s |
+| `waybill tail` beside `waybill bench --commit-rate 60000`, one run of 8 s | 240,000 lines/s. A sampled line followed its commit by 9 ms at the median, and at most 118 ms |

@@ -126,3 +126,20 @@ A tool rewrote one CSV file and one JSON Lines file with all column types in 123
 Three ordinary forms were refused: a missing final newline and an unknown column on purpose, each naming its option, and `1.250E+01`. An exponent is now accepted if its digits reach
 the column's scale. `1.25E+01` stays refused in a `DECIMAL(2)` column, because it may be 12.53 as a spreadsheet displays it. Five messages did not name their cause: `−7`, which is now
 accepted, `(7)`, `7-`, `NaN` in JSON, and JSON Lines with CR alone.
+
+## One million rows, on several threads
+
+One million unsorted rows of 200 bytes, on a primary with one follower on 16 reserved cores of a busy 32-core VM: three
+alternating runs of `benchmarks/clients/run.py transfer`. Both commands use several threads.
+
+| Operation | Seconds |
+|---|---|
+| The protocol alone, sending prepared bytes | 0.76, 0.55, 0.61 |
+| `import`, 203 MB of CSV | 0.92, 0.89, 0.60 |
+| `import`, 278 MB of JSON Lines | 0.72, 0.70, 0.64 |
+| Python client's `Import.put` | 4.85, 5.59, 5.22 |
+| `export`, CSV | 0.58, 0.78, 0.52 |
+| `export`, JSON Lines | 0.56, 0.71, 0.70 |
+
+Running an import again reads every row back, which takes about four times as long as the import.
+`benchmarks/clients/features.py` times other shapes of keys and rows, gzip and merging imports.

@@ -133,3 +133,16 @@ A CSV file with only a header still imports 0 rows: it is the export of an empty
 Running the steps of the backup, failover, replication and operations pages found two defects. `waybill backup` never sent `BACKUP.REPORT`:
 the only test of the backup metrics sent it itself. And `member add` directly after `member remove --lost` is refused with k = 0, because the new
 node could not catch up before. The steps for packages, systemd, Docker, S3 and a full disk were not run.
+
+## Throughput of the clients
+
+Requests per second from one process: the range of three alternating runs of
+`benchmarks/clients/run.py clients`, with a primary and one follower on an idle 32-core VM. A commit
+increments one row, and a read gets one from the follower. Each measurement lasts one second.
+
+| Client | Commits, 1 in flight | Commits, 64 | Reads, 1 | Reads, 64 |
+|---|---|---|---|---|
+| Rust, one thread | 1,190 to 1,350 | 52,000 to 60,000 | 7,100 to 9,100 | 198,000 to 250,000 |
+| Python, one thread per request | 1,450 to 1,500 | 1,530 to 1,780 | 6,000 to 6,300 | 2,200 to 2,700 |
+| node-redis 6.4, one connection | 1,090 to 1,310 | 42,000 to 49,000 | 7,100 to 9,200 | 132,000 to 163,000 |
+| Redigo, one connection per request | 1,250 to 1,670 | 31,000 to 42,000 | 7,000 to 9,000 | 328,000 to 383,000 |

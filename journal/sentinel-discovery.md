@@ -41,3 +41,14 @@ If no follower answers as ready, the silent ones stay on offer, because a driver
 
 `test_sentinel_examples.py` runs the examples through a kill, a switchover and a freeze, and checks that each scan counts once. Debian 12 packages neither go-redis 9 nor Jedis, and the test machine
 has no Go or Maven registry. Those two examples were built against the drivers' sources and passed the same test in four runs of four; `process::sentinel` replays their commands in every run.
+
+## Pauses of the drivers
+
+| Driver | At a kill or switchover | At a freeze |
+|---|--:|--:|
+| redis-py 8.2 | 0.11 s | 2.1 s |
+| ioredis 6.2 | 0.37 s | 3.1 s |
+| go-redis 9.24 | 0.11 s | 0.4 s |
+| Jedis 8.1 | 0.10 s | 2.0 s |
+
+These are the longest of four or five runs on one busy machine. At a freeze they follow from the examples' timeout of 2 s. One run with TLS, in which the frozen node was the first sentinel, had up to 4.1 s.

@@ -6,6 +6,9 @@
 //!
 //! A caller's id may have been sent before, also by another process. So only the primary, which
 //! looks the id up first, can show that such a commit was not applied.
+//!
+//! If an earlier attempt may still be in transit, the id is resolved before a rejection is reported. That
+//! applies after an unknown outcome of this client, and to every generated id that the caller passes.
 
 use std::collections::HashMap;
 

@@ -6,6 +6,9 @@
 //! - The feed keeps no state of a consumer and pins no log. A cursor is a position in the log, which is the same
 //!   on all nodes.
 //! - A cursor comes from a client and may point anywhere, so every record is validated.
+//!
+//! A page also gets `TRUNCATED` if its table is not among the last 4,096 that were dropped, or has since had
+//! more renames than 32 plus its number of columns. A commit of one frame is never split between pages.
 
 use std::ops::ControlFlow::{self, Break, Continue};
 

@@ -2,6 +2,13 @@
 //!
 //! An election raises the term by 1. A forced promotion raises it by at least
 //! [`GENERATION_DISTANCE`], and so starts a generation.
+//!
+//! | Event | LSNs that are skipped |
+//! |---|---|
+//! | The first start after `waybill init` | One for each microsecond since then |
+//! | An election with synchronous followers | [`TERM_LSN_GAP`] per term |
+//! | A restart without them | About one for each microsecond since the last start. At the first start after an upgrade, since December 2026 |
+//! | A restore, a forced promotion, a lossy repair, or the start of a primary on a copied or old disk | 2^40 or more |
 
 use waybill_wal::Lsn;
 

@@ -99,20 +99,27 @@ pub enum Command<'a> {
     Digest {
         at_lsn: Option<u64>,
     },
-    /// An empty `before` is unbounded.
+    /// `DB.DIGESTRANGE snapshot_id table from before` replies `[hex, row count, [key, ...]]`: a hash of the
+    /// rows with `from <= key < before`, and up to 15 of their keys. An empty `before` is unbounded.
     DigestRange {
         snapshot_id: u64,
         table: &'a [u8],
         from: &'a [u8],
         before: &'a [u8],
     },
+    /// `DB.PIN lsn` replies `[LSN, snapshot_id, hex]`: a snapshot of the last commit at or below `lsn`, and
+    /// the running checksum of the log at `lsn`. An `lsn` below the node's last commit is an error.
     PinView {
         lsn: u64,
     },
+    /// `REPAIR.READ snapshot_id request` replies with hashes or rows, in the binary form of a table repair.
     ReadForRepair {
         snapshot_id: u64,
         request: &'a [u8],
     },
+    /// `CACHE.QUERIES cursor` replies `[next cursor, [[table id, key or prefix, limit, 1 if reverse], ...]]`:
+    /// what the row cache answers, the most used first. A lookup has the limit 0. The first and the last
+    /// cursor are 0.
     ListCachedQueries {
         cursor: u64,
     },
@@ -142,6 +149,7 @@ pub enum Command<'a> {
     ListSlowRequests {
         count: usize,
     },
+    /// `BACKUP.REPORT lsn [AGE ms] [INTERVAL ms] [GAP lsn] [LEASE generation]` sets the `backup_` fields of `INFO`.
     ReportBackup(crate::BackupStatus),
     DisableReplies,
     BeginMulti,
@@ -151,6 +159,7 @@ pub enum Command<'a> {
         is_default: bool,
     },
     DescribeCommands,
+    /// `REPLICATE` replies `OK`. The connection then carries the protocol between nodes.
     Replicate,
     Promote {
         accepts_data_loss: bool,

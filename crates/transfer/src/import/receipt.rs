@@ -3,6 +3,10 @@
 //! A commit id expires after minutes, so it cannot protect a rerun on the next day. A receipt is
 //! a row that the import's own commit `INSERT`s: it exists exactly if the file was applied, and
 //! any second commit of the file conflicts with it.
+//!
+//! Its key in `waybill_imports` is `TABLE/CONTENT_HASH/RUN_ID`, behind the prefix of a named user. A receipt
+//! of release 0.1.0 does not identify the rows, so a rerun fails for any differing row that is older than it.
+//! If only updated rows differ, it needs `--accept-unverified-receipt`.
 
 use std::collections::BTreeMap;
 use std::time::{SystemTime, UNIX_EPOCH};

@@ -568,7 +568,7 @@ fn mergeable_values_do_not_count_toward_the_row_limit() {
     encode(&COLUMNS, file.as_bytes(), "").unwrap();
 }
 
-/// Each is, byte for byte, a right file with these rows. `docs/import-export.md` states the limits.
+/// Each is, byte for byte, a right file with these rows. `docs/file-formats.md` and `docs/import-export.md` state the limits.
 #[test]
 fn malformed_input_that_is_also_valid_imports_as_written() {
     let cases: [(_, &[[&str; 3]]); _] = [

@@ -1,4 +1,7 @@
 //! Bounds the keys that an import writes, in memory that does not grow with its rows.
+//!
+//! An import has one range, from its lowest to its highest key, for each table and each granted prefix.
+//! So the imports of users with disjoint prefixes do not conflict.
 
 use std::collections::BTreeMap;
 
