@@ -1,5 +1,8 @@
 //! Keeps one named user from taking what the others need: connections, the I/O threads, the commit pipeline
 //! and the blocking threads. A user that is alone is not slowed. See `journal/fair-sharing.md`.
+//!
+//! On blocking threads, a user gets 2 pages of the feed, 4 parts of imports, and as many long reads as the node has
+//! I/O threads. While the node is busy it gets a quarter of those reads, but at least one.
 
 mod thread_time;
 mod write_window;
