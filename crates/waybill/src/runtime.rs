@@ -11,6 +11,11 @@ pub fn run_to_completion<T>(future: impl Future<Output = Result<T>>) -> Result<T
     builder.enable_all().build()?.block_on(future)
 }
 
+/// As [`run_to_completion`], but runs the spawned tasks on one thread per core.
+pub fn run_on_all_cores<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Runtime::new()?.block_on(future)
+}
+
 /// The signals that ask a process to stop. They no longer end the process once this exists.
 pub struct StopSignals {
     interrupt: Signal,

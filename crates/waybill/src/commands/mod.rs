@@ -26,7 +26,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Subcommand;
 
-use crate::runtime::run_to_completion;
+use crate::runtime::{run_on_all_cores, run_to_completion};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -84,7 +84,7 @@ impl Command {
             Self::Member(options) => run_to_completion(member::run(options)),
             Self::User(options) => run_to_completion(user::run(options)),
             Self::Import(options) => run_to_completion(import::run(options)),
-            Self::Export(options) => run_to_completion(export::run(options)),
+            Self::Export(options) => run_on_all_cores(export::run(options)),
             Self::Tail(options) => run_to_completion(tail::run(options)),
             Self::Backup(options) => run_to_completion(backup::run(options)),
             Self::Restore(options) => run_to_completion(restore::run(options)),
