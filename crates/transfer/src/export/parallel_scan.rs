@@ -11,22 +11,20 @@ use waybill_client::{RowPage, Scan, Snapshot};
 use super::pages::{choose_page_limit, read_next_page};
 
 /// A later range waits after this many pages. The node's ranges are usually shorter.
-const RANGE_QUEUE_CAPACITY: usize = 12;
+const RANGE_QUEUE_CAPACITY: usize = 8;
+/// A connection starts its next range while earlier ranges are incomplete, up to this many per connection.
+const MAX_RANGES_PER_CONNECTION: usize = 2;
 
-/// A range that a task reads.
-struct ActiveRange {
-    snapshot: Snapshot,
-    /// `Ok(None)` is the end of the range.
-    pages: mpsc::Receiver<Result<Option<RowPage>>>,
-}
+/// A page of a range, or `Ok(None)` at its end.
+type PageResult = Result<Option<RowPage>>;
 
 pub struct ParallelScan<'a> {
     table: &'a str,
     prefix: &'a str,
     /// Each has its own connection, which opens at its first use.
     idle_snapshots: Vec<Snapshot>,
-    /// In key order.
-    active_ranges: VecDeque<ActiveRange>,
+    /// The pages of the started ranges, in key order.
+    active_ranges: VecDeque<mpsc::Receiver<PageResult>>,
     /// The start of the next range, or `None` once the last range has started.
     next_start: Option<Bytes>,
     /// The known ends of the next ranges.
@@ -34,8 +32,8 @@ pub struct ParallelScan<'a> {
     /// The limit of the first page of a range.
     page_limit: usize,
     pub connection_count: usize,
-    /// Dropping it aborts the tasks.
-    tasks: JoinSet<()>,
+    /// Each reads one range, and returns its snapshot. Dropping the set aborts them.
+    tasks: JoinSet<Snapshot>,
 }
 
 impl<'a> ParallelScan<'a> {
@@ -64,22 +62,32 @@ impl<'a> ParallelScan<'a> {
         loop {
             self.start_ranges().await?;
             let Some(range) = self.active_ranges.front_mut() else {
-                return Ok(None);
+                // A task sends the end of its range before it returns its snapshot.
+                match self.tasks.join_next().await {
+                    Some(snapshot) => self.idle_snapshots.push(snapshot?),
+                    None => return Ok(None),
+                }
+                continue;
             };
-            let page =
-                (range.pages.recv().await).context("the scan of a key range has panicked")??;
+            let page = tokio::select! {
+                biased;
+                Some(snapshot) = self.tasks.join_next() => {
+                    self.idle_snapshots.push(snapshot?);
+                    continue;
+                }
+                page = range.recv() => page.context("the scan of a key range has panicked")??,
+            };
             if let Some(page) = page {
                 self.page_limit = choose_page_limit(&page);
                 return Ok(Some(page));
             }
-            (self.idle_snapshots)
-                .extend(self.active_ranges.pop_front().map(|range| range.snapshot));
-            while self.tasks.try_join_next().is_some() {}
+            self.active_ranges.pop_front();
         }
     }
 
     async fn start_ranges(&mut self) -> Result<()> {
         while let Some(start) = self.next_start.clone()
+            && self.active_ranges.len() < MAX_RANGES_PER_CONNECTION * self.connection_count
             && let Some(snapshot) = self.idle_snapshots.pop()
         {
             if self.split_keys.is_empty() && self.connection_count > 1 {
@@ -94,21 +102,20 @@ impl<'a> ParallelScan<'a> {
                 scan = scan.end_before(end);
             }
             let (sender, pages) = mpsc::channel(RANGE_QUEUE_CAPACITY);
-            self.tasks.spawn(read_range(snapshot.clone(), scan, sender));
-            self.active_ranges
-                .push_back(ActiveRange { snapshot, pages });
+            self.tasks.spawn(read_range(snapshot, scan, sender));
+            self.active_ranges.push_back(pages);
         }
         Ok(())
     }
 }
 
-async fn read_range(snapshot: Snapshot, scan: Scan, sender: mpsc::Sender<Result<Option<RowPage>>>) {
+async fn read_range(snapshot: Snapshot, scan: Scan, sender: mpsc::Sender<PageResult>) -> Snapshot {
     let mut pages = snapshot.scan_pages(scan);
     loop {
         let page = read_next_page(&mut pages).await;
         let is_last = !matches!(page, Ok(Some(_)));
         if sender.send(page).await.is_err() || is_last {
-            return;
+            return snapshot;
         }
     }
 }
