@@ -9,7 +9,10 @@ pub fn is_header<'a>(
 ) -> bool {
     let is_match =
         |cell: &[u8], name: &str| str::from_utf8(cell).is_ok_and(|cell| is_same_name(cell, name));
-    let is_name = |cell| names.clone().chain([""]).any(|name| is_match(cell, name));
+    let is_name = |cell| {
+        let mut names = names.clone().chain([""]);
+        str::from_utf8(cell).is_ok_and(|cell| names.any(|name| is_same_name(cell, name)))
+    };
     cells.clone().all(is_name)
         && names.all(|name| name.is_empty() || cells.clone().any(|cell| is_match(cell, name)))
 }

@@ -55,11 +55,19 @@ pub fn normalize_name(name: &str) -> String {
 
 /// Compares as [`normalize_name`] does, but stops at the first difference.
 pub fn is_same_name(first: &str, second: &str) -> bool {
+    if let ([first_byte, ..], [second_byte, ..]) = (first.as_bytes(), second.as_bytes())
+        && first_byte.is_ascii_alphanumeric()
+        && second_byte.is_ascii_alphanumeric()
+        && !first_byte.eq_ignore_ascii_case(second_byte)
+    {
+        return false;
+    }
     get_significant_characters(first).eq(get_significant_characters(second))
 }
 
 fn get_significant_characters(name: &str) -> impl Iterator<Item = char> {
-    let is_significant = |character: &char| !is_invisible(*character) && !"_-".contains(*character);
+    let is_significant =
+        |character: &char| !is_invisible(*character) && !matches!(character, '_' | '-');
     name.chars()
         .filter(is_significant)
         .flat_map(char::to_lowercase)
@@ -192,9 +200,20 @@ fn needs_apostrophe(text: &str) -> bool {
     text.is_empty() || is_formula(text) || is_rounded_number(text)
 }
 
+/// Returns `false` only if no formula follows one of the [`CELL_SEPARATORS`]. It is vectorized, as [`has_byte`] is.
+fn may_have_inner_formula(text: &[u8]) -> bool {
+    let pairs = text.iter().zip(text.get(1..).unwrap_or_default());
+    let is_match = |(&byte, &next_byte): (&u8, &u8)| {
+        let is_plain =
+            (next_byte >= b'0') & next_byte.is_ascii() & (next_byte != b'=') & (next_byte != b'@');
+        ((byte < b' ') | (byte == b';')) & !is_plain
+    };
+    pairs.fold(0, |found, pair| found | u8::from(is_match(pair))) != 0
+}
+
 /// Adds or removes the [`INNER_ESCAPE`] of each formula after one of the [`CELL_SEPARATORS`].
 fn convert_inner_formulas(text: &str, is_escaping: bool) -> Cow<'_, str> {
-    if !has_byte(text.as_bytes(), |byte| (byte < b' ') | (byte == b';')) {
+    if !may_have_inner_formula(text.as_bytes()) {
         return text.into();
     }
     let mut parts = text.split_inclusive(CELL_SEPARATORS);
@@ -237,10 +256,14 @@ pub fn may_be_escaped(cell: &[u8], delimiter: u8) -> bool {
 /// and tabs at once, which must not expose a formula. Other delimiters than the comma get as few
 /// quotes as that allows, because many of their readers take a quote for data.
 pub fn needs_quotes(cell: &str, delimiter: u8) -> bool {
-    let is_special = |(index, byte): (usize, u8)| match byte {
-        b'"' | b'\r' | b'\n' | b'\t' => true,
-        b',' | b';' => delimiter == b',' || is_formula(&cell[index + 1..]),
-        _ => byte == delimiter,
+    let bytes = cell.as_bytes();
+    let has_separator = || {
+        let mut indexes = memchr::memchr2_iter(b',', b';', bytes);
+        indexes.any(|index| delimiter == b',' || is_formula(&cell[index + 1..]))
+    };
+    let is_special = |byte: u8| {
+        matches!(byte, b'"' | b'\r' | b'\n' | b'\t')
+            | ((byte == delimiter) & (byte != b',') & (byte != b';'))
     };
     let may_be_special = |byte: u8| {
         (byte < b' ')
@@ -251,9 +274,8 @@ pub fn needs_quotes(cell: &str, delimiter: u8) -> bool {
             | (byte == delimiter)
     };
     cell.is_empty()
-        || has_byte(cell.as_bytes(), may_be_special)
-            && (cell.bytes().enumerate().any(is_special)
-                || may_be_escaped(cell.as_bytes(), delimiter))
+        || has_byte(bytes, may_be_special)
+            && (has_separator() || has_byte(bytes, is_special) || may_be_escaped(bytes, delimiter))
 }
 
 /// Reverses [`escape_cell`]. Other leading apostrophes are data, as in `'s-Hertogenbosch`.
@@ -279,6 +301,11 @@ mod tests {
                 prop_assert!(!is_formula(part.trim_start_matches('"')));
             }
             prop_assert_eq!(&*unescape_cell(&cell), &text);
+        }
+
+        #[test]
+        fn formula_after_a_separator_is_never_missed(text in "[;\t\n][ \"'\u{2060}\u{a0}\u{3000}]{0,2}[=+@-]") {
+            prop_assert!(may_have_inner_formula(text.as_bytes()));
         }
 
         #[test]

@@ -9,9 +9,7 @@ use waybill_client::RowPage;
 use super::fields::RowFields;
 use crate::Format;
 use crate::ambiguity::{is_header, may_enclose_rows};
-use crate::notation::{
-    escape_cell, format_bytes, needs_quotes, parse_key, write_json_string, write_quoted,
-};
+use crate::notation::{escape_cell, format_bytes, needs_quotes, parse_key, write_json_string};
 use crate::values::FieldValue as Value;
 
 const BYTE_ORDER_MARK: &str = "\u{feff}";
@@ -129,7 +127,7 @@ impl RowFormatter {
                 Value::Text(text) => escape_cell(text),
             };
             if needs_quotes(&cell, delimiter) || (index == 0 && has_whole_rows()) {
-                write_quoted(output, cell.replace('"', "\"\"").as_bytes());
+                write_quoted_cell(output, cell.as_bytes());
             } else {
                 output.extend_from_slice(cell.as_bytes());
             }
@@ -142,4 +140,16 @@ impl RowFormatter {
             value.write_json(output);
         }
     }
+}
+
+/// Appends `cell` in quotes, and doubles those that it contains.
+fn write_quoted_cell(output: &mut Vec<u8>, cell: &[u8]) {
+    output.push(b'"');
+    let mut start = 0;
+    for index in memchr::memchr_iter(b'"', cell) {
+        output.extend_from_slice(&cell[start..=index]);
+        start = index;
+    }
+    output.extend_from_slice(&cell[start..]);
+    output.push(b'"');
 }
