@@ -3,25 +3,47 @@
 
 The format fixtures cannot show this: an extracted directory is a file-level copy. Each case writes
 its directories and a backup with OLD_BINARY, kills all nodes, and starts them with NEW_BINARY.
-Needs the Python package `redis`.
+The cases under load also compare every row with what OLD_BINARY reads from a copy of the files.
+Needs the Python package `redis`, and `hiredis` to be fast.
 """
 
 import argparse
+import hashlib
+import shutil
 import signal
 import socket
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from threading import Event
 from typing import Any
 
 import redis
 
 TIMEOUT_S = 30
 COMMIT_COUNT = 20
+LOAD_OPTIONS = [
+    "--commit-rate=4000",
+    "--commit-connections=16",
+    "--read-rate=0",
+    "--shipments=20000",
+    "--rows=varied",
+    "--import-interval=1",
+    "--import-rows=20000",
+    "--warm-up=0",
+    "--duration=3600",
+]
+LOAD_LSN = 30_000
+"""The load ends once the backup has reached this LSN."""
+SMALL_NODE_OPTIONS = ("--memory-limit=512MiB", "--checkpoint-interval=16MiB", "--io-threads=2")
+
+TableHashes = dict[bytes, tuple[int, str]]
+"""The row count and the hash of each table."""
 
 
 class Node:
@@ -42,15 +64,30 @@ class Node:
             self.process.wait()
             self.process = None
 
+    def connect(self, timeout_s: float = TIMEOUT_S) -> redis.Redis:
+        return redis.Redis.from_url(f"redis://{self.address}?protocol=2", socket_timeout=timeout_s)
+
     def execute(self, command: str) -> Any:
         """Returns the reply, or None after an error."""
-        url = f"redis://{self.address}?protocol=2"
-        with suppress(redis.RedisError), redis.Redis.from_url(url, socket_timeout=1) as connection:
+        with suppress(redis.RedisError), self.connect(timeout_s=1) as connection:
             return connection.execute_command(*command.split())
         return None
 
     def get_info(self) -> dict[str, Any]:
         return self.execute("INFO") or {}
+
+    def hash_tables(self) -> TableHashes:
+        """Hashes the columns of each table, and the key, version and values of each row."""
+        hashes = {}
+        with self.connect() as connection:
+            for table, columns in connection.execute_command("TABLE.LIST")[1]:
+                row_count, digest, bound = 0, hashlib.sha256(repr(columns).encode()), []
+                query = ["READ", "SCAN", table]
+                while rows := connection.execute_command(*query, *bound, "LIMIT", 1000)[1][0]:
+                    digest.update("".join(map(repr, rows)).encode())
+                    row_count, bound = row_count + len(rows), ["AFTER", rows[-1][0]]
+                hashes[table] = (row_count, digest.hexdigest())
+        return hashes
 
 
 class Cluster:
@@ -81,9 +118,9 @@ class Cluster:
         self.wait_until("the node serves", lambda: node.get_info().get("state") == "serving")
         return node
 
-    def create(self, node_count: int, sync_follower_count: int) -> None:
+    def create(self, node_count: int, sync_follower_count: int, *options: str) -> None:
         for _ in range(node_count):
-            self.add_node()
+            self.add_node(*options)
         primary = self.nodes[0]
         self.wait_until("all vote", lambda: primary.get_info()["voter_count"] == node_count)
         assert primary.execute(f"CLUSTER.SYNC {sync_follower_count}")
@@ -121,6 +158,9 @@ class Cluster:
             node.stop()
         for node in self.nodes:
             node.start(self.new_binary)
+        self.check_upgraded(expected_sync_follower_count)
+
+    def check_upgraded(self, expected_sync_follower_count: int) -> None:
         for node in self.nodes:
             self.check_counter(node)
         self.wait_until(
@@ -220,6 +260,152 @@ def upgrade_after_repair(sync_follower_count: int, index: int) -> Callable[[Clus
     return run_case
 
 
+@contextmanager
+def run_in_background(*command: object) -> Iterator[subprocess.Popen[bytes]]:
+    output = subprocess.DEVNULL
+    with subprocess.Popen(list(map(str, command)), stdout=output, stderr=output) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def commit_until_stopped(node: Node, stop_event: Event) -> dict[str, int]:
+    """Commits until `stop_event` or an error. Returns the LSN of each acknowledged command."""
+    lsns = {}
+    with suppress(redis.RedisError), node.connect() as connection:
+        while not stop_event.is_set():
+            index = len(lsns)
+            command = f"COMMIT load-{index} INSERT t row-{index} 1 n {index}"
+            lsns[command] = connection.execute_command(*command.split())
+    return lsns
+
+
+def run_load(cluster: Cluster, is_killed: bool) -> dict[str, int]:
+    """Runs the ledger load and a continuous backup, and stops all nodes with an import open."""
+    binary, primary = cluster.old_binary, cluster.nodes[0]
+    address, repository = f"--address={primary.address}", f"--repository={cluster.get_backup()}"
+    spool = f"--spool-dir={cluster.directory}"
+    stop_event = Event()
+
+    def wait_for_field(name: str, minimum: int) -> None:
+        cluster.wait_until(f"{name} >= {minimum}", lambda: primary.get_info()[name] >= minimum)
+
+    with (
+        ThreadPoolExecutor() as executor,
+        run_in_background(binary, "bench", address, *LOAD_OPTIONS) as bench,
+        run_in_background(
+            binary, "backup", address, repository, spool, "--continuous", "--checkpoint-interval=3s"
+        ),
+    ):
+        try:
+            lsns = executor.submit(commit_until_stopped, primary, stop_event)
+            wait_for_field("applied_lsn", LOAD_LSN // 2)
+            with primary.connect() as connection:
+                connection.execute_command("TABLE.ADDCOLUMN", "t", "note", "TEXT")
+                connection.execute_command("COMMIT", "-", "DELETERANGE", "t", "row-1", "row-2")
+                import_id = connection.execute_command("IMPORT.BEGIN")
+                connection.execute_command("IMPORT.PART", import_id, 0, "DELETE", "t", "counter")
+                wait_for_field("checkpoint_lsn", LOAD_LSN // 2)
+                wait_for_field("backup_lsn", LOAD_LSN)
+                assert bench.poll() is None, f"bench has exited with {bench.returncode}"
+                if not is_killed:
+                    bench.kill()
+                    stop_event.set()
+                    lsns.result()
+                    cluster.wait_until(
+                        "all nodes have one LSN",
+                        lambda: len({n.get_info()["applied_lsn"] for n in cluster.nodes}) == 1,
+                    )
+                    for node in cluster.nodes:
+                        node.stop(signal.SIGTERM)
+        finally:
+            for node in filter(lambda node: node.process, cluster.nodes):
+                node.process.kill()
+            for node in cluster.nodes:
+                node.stop()
+    return lsns.result()
+
+
+def hash_directory(cluster: Cluster, binary: Path, directory: Path) -> TableHashes:
+    """Serves `directory` without contact to other nodes, hashes its tables and deletes it."""
+    node = Node(directory, [*SMALL_NODE_OPTIONS])
+    node.start(binary)
+    try:
+        cluster.wait_until(f"{directory} is read", lambda: node.execute("READ GET t counter"))
+        return node.hash_tables()
+    finally:
+        node.stop()
+        shutil.rmtree(directory)
+
+
+def hash_backup(cluster: Cluster, binary: Path) -> TableHashes:
+    directory = cluster.directory / "trial"
+    cluster.run_tool(
+        binary, "restore", "--repository", cluster.get_backup(), "--data-dir", directory
+    )
+    return hash_directory(cluster, binary, directory)
+
+
+def hash_copied_cluster(cluster: Cluster) -> TableHashes:
+    """Runs OLD_BINARY on copies of the stopped nodes' directories, at the nodes' addresses."""
+    copies = []
+    try:
+        for node in cluster.nodes:
+            directory = node.directory.with_name(f"copy-of-{node.directory.name}")
+            shutil.copytree(node.directory, directory)
+            copies.append(Node(directory, [*node.options, "--trust-copied-directory"]))
+            copies[-1].address = node.address
+            copies[-1].start(cluster.old_binary)
+
+        def find_primary() -> Node | None:
+            return next((copy for copy in copies if copy.execute("COMMIT.RESOLVE id-1")), None)
+
+        cluster.wait_until("a copy is the primary", find_primary)
+        return find_primary().hash_tables()
+    finally:
+        for copy in copies:
+            copy.stop()
+            shutil.rmtree(copy.directory)
+
+
+def upgrade_under_load(
+    node_count: int, old_count: int, new_count: int, is_killed: bool
+) -> Callable[[Cluster], None]:
+    def run_case(cluster: Cluster) -> None:
+        cluster.create(node_count, old_count, *SMALL_NODE_OPTIONS)
+        acknowledged_lsns = run_load(cluster, is_killed)
+        assert acknowledged_lsns, "no commit of the load was acknowledged"
+        expected = hash_backup(cluster, cluster.old_binary)
+        actual = hash_backup(cluster, cluster.new_binary)
+        assert actual == expected, f"the backup has {actual}, expected {expected}"
+
+        expected = hash_copied_cluster(cluster)
+        if new_count == 0:
+            cluster.nodes[0].options.append("--sync-followers=0")
+        for node in cluster.nodes:
+            node.start(cluster.new_binary)
+        for node in cluster.nodes:
+            cluster.check_counter(node)
+            actual = node.hash_tables()
+            assert actual == expected, f"{node.address} has {actual}, expected {expected}"
+            assert node.get_info()["reseed_count"] == 0, f"{node.address} has re-seeded"
+        primary = next(node for node in cluster.nodes if node.get_info()["role"] == "primary")
+        with primary.connect() as connection:
+            for command, expected_lsn in acknowledged_lsns.items():
+                lsn = connection.execute_command(*command.split())
+                assert lsn == expected_lsn, f"{command} returned {lsn}, expected {expected_lsn}"
+
+        cluster.back_up(cluster.new_binary)
+        actual = hash_backup(cluster, cluster.new_binary)
+        assert actual == expected, f"the continued backup has {actual}, expected {expected}"
+        row_count = sum(count for count, _ in expected.values())
+        print(f"compared {row_count} rows and {len(acknowledged_lsns)} commit ids", flush=True)
+        cluster.check_upgraded(new_count)
+
+    return run_case
+
+
 CASES = {
     "one node": upgrade_plain(1, 0, 0),
     "two nodes, k = 0": upgrade_plain(2, 0, 0),
@@ -241,6 +427,13 @@ CASES = {
     "pending change from k = 1 to 2": upgrade_during_change(5, 1, "CLUSTER.SYNC 2", 2),
     "after a repair of a follower, k = 1": upgrade_after_repair(1, 1),
     "after a repair of the primary, k = 0": upgrade_after_repair(0, 0),
+    **{
+        f"{ending} under load, {counts[0]} nodes, k = {counts[1]} to {counts[2]}": (
+            upgrade_under_load(*counts, is_killed=ending == "killed")
+        )
+        for ending in ("killed", "stopped")
+        for counts in ((3, 0, 0), (3, 0, 1), (3, 1, 1), (5, 2, 2))
+    },
 }
 
 
@@ -257,7 +450,12 @@ def main() -> None:
             try:
                 CASES[name](cluster)
                 print(f"passed: {name}", flush=True)
-            except (AssertionError, TimeoutError, subprocess.CalledProcessError) as error:
+            except (
+                AssertionError,
+                TimeoutError,
+                redis.RedisError,
+                subprocess.CalledProcessError,
+            ) as error:
                 failure_count += 1
                 print(f"FAILED: {name}: {error} {getattr(error, 'stderr', '')}", flush=True)
             finally:
