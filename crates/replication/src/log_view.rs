@@ -3,6 +3,7 @@
 use waybill_engine::{Database, Epoch, LoggedMembership, list_jumps};
 use waybill_wal::Lsn;
 
+use crate::NodeState;
 use crate::failover::names_followers;
 use crate::protocol::{CommitMode, CommittedFrame, EpochIdentity, LogRank, MemberList};
 
@@ -36,10 +37,30 @@ pub(crate) fn get_last_epoch_id(database: &Database) -> Option<u64> {
     database.get_epochs().last().map(|epoch| epoch.id)
 }
 
-pub(crate) fn get_committed_frame(database: &Database) -> Option<CommittedFrame> {
-    let lsn = database.get_quorum_lsn();
-    let epoch = find_epoch(database, lsn)?;
-    Some(CommittedFrame { epoch, lsn })
+impl NodeState {
+    /// Returns the last LSN of `database` that clients may have seen on this node.
+    ///
+    /// Recovery applies the frames that an asynchronous primary has left above its witness. The node
+    /// serves them only after a further frame, that of a later epoch. Until then, that epoch may lack
+    /// them: this disk can be a snapshot whose original has lost them in a power loss.
+    pub(crate) fn get_exposed_lsn(&self, database: &Database) -> Lsn {
+        // Read first, so that a frame which is witnessed meanwhile does not count as recovered.
+        let quorum_lsn = database.get_quorum_lsn();
+        // Unlike `led_term`, this outlasts a change of the node id.
+        let led_epoch_lsn = self.get_record().extension.epoch_start.map(|(lsn, _)| lsn);
+        let has_led_last_epoch = (database.get_epochs().last())
+            .is_some_and(|epoch| Some(epoch.first_lsn) == led_epoch_lsn);
+        match has_led_last_epoch && !self.options.allow_stale_reads {
+            true => quorum_lsn.min(database.get_log().get_writer_witnessed_lsn()),
+            false => quorum_lsn,
+        }
+    }
+
+    pub(crate) fn get_committed_frame(&self, database: &Database) -> Option<CommittedFrame> {
+        let lsn = self.get_exposed_lsn(database);
+        let epoch = find_epoch(database, lsn)?;
+        Some(CommittedFrame { epoch, lsn })
+    }
 }
 
 /// Returns the last term whose promotion has accepted the loss of commits, or 0.

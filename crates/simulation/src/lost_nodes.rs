@@ -130,7 +130,7 @@ impl Cluster {
             let lists = nodes.0.iter().map(|state| &state.members);
             let later_members = (lists.filter(|list| list.rank > log)).flat_map(|it| &it.peers);
             let members = membership.list_members().chain(later_members);
-            let lost_ids = nodes.list_lost_ids(members.chain(&self.world.forked_clones));
+            let lost_ids = nodes.list_lost_ids(members);
             waits.insert(WaitKind::Followers, lost_ids);
         } else if waits.contains_key(&WaitKind::Voters) {
             // While k rises, a named follower may lack that change, and a lost voter may have promoted it.
@@ -144,21 +144,6 @@ impl Cluster {
         {
             waits.insert(WaitKind::NewFollower, lost_ids);
         }
-        let has_applied_fork = |machine: &&Machine| {
-            machine.may_hold_fork
-                && machine.get_database().is_some_and(|database| {
-                    let durable = database.get_log().get_durable_position();
-                    !database.is_synchronous()
-                        && database.get_applied_lsn() == durable.lsn
-                        && !self.world.model.contains_position(durable)
-                })
-        };
-        let forks = (self.machines.iter().filter(has_applied_fork)).map(|it| &nodes.0[it.index]);
-        let forks = forks.filter(|state| state.log.is_some_and(|own| own.term < log.term));
-        waits.insert(
-            WaitKind::ForkedSnapshot,
-            forks.map(|it| it.peer.node_id).collect(),
-        );
         waits.retain(|_, lost_ids| !lost_ids.is_empty());
         Some(waits)
     }

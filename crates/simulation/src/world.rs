@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use waybill_cluster_driver::{
     Environment, History, Jitter, Network, NodeClock, StreamFault, VirtualTime, choose_log_uniform,
 };
-use waybill_replication::{NodeId, Peer, ProcessId};
+use waybill_replication::{NodeId, ProcessId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::archive::Archive;
@@ -84,8 +84,6 @@ pub(crate) struct World {
     pub has_override: bool,
     /// The start time of the last process on each machine that has got `promote --accept-data-loss`.
     pub forcing_processes: BTreeMap<NodeIndex, Option<Duration>>,
-    /// The destroyed clones that have halted their original, whose next election waits for them.
-    pub forked_clones: Vec<Peer>,
     /// The members of all memberships so far, or `None` once one was synchronous.
     pub named_ids: Option<BTreeSet<NodeId>>,
     /// The last node that has changed its role, term or state, until the fault injector takes it.
@@ -113,7 +111,6 @@ impl World {
             has_stored_damage: false,
             has_override: false,
             forcing_processes: BTreeMap::new(),
-            forked_clones: Vec::new(),
             named_ids: Some(BTreeSet::new()),
             changed_node_index: None,
             time,

@@ -13,18 +13,16 @@ const THREAD_COUNT: usize = 2;
 
 /// The limit on the operator's steps for each wait, per 100 seeds. More would hide a cluster that
 /// waits needlessly. `journal/simulation.md` has the measured rates.
-const STEP_LIMITS: [(WaitKind, u64); 7] = [
+const STEP_LIMITS: [(WaitKind, u64); 6] = [
     (WaitKind::Voters, 60),
     (WaitKind::Followers, 20),
     (WaitKind::NewFollower, 5),
     (WaitKind::Majority, 5),
     (WaitKind::LastPrimary, 20),
-    (WaitKind::ForkedSnapshot, 1),
     (WaitKind::RepeatedOverride, 3),
 ];
 
-const FORCED_KINDS: [WaitKind; 4] = [
-    WaitKind::ForkedSnapshot,
+const FORCED_KINDS: [WaitKind; 3] = [
     WaitKind::Majority,
     WaitKind::LastPrimary,
     WaitKind::RepeatedOverride,

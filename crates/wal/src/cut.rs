@@ -31,6 +31,7 @@ pub fn cut_log(
         database_id,
         position,
         quorum_lsn: quorum_lsn.min(position.lsn),
+        recovered_lsn_count: 0,
     };
     witness.replace_file(file_system, directory)?;
     let last_path = directory.join(format_segment_name(position.lsn));

@@ -51,6 +51,8 @@ pub(crate) struct LogState {
     /// Never empty. The last ones may hold no durable frame yet.
     segments: VecDeque<Arc<Segment>>,
     pub durable: LogPosition,
+    /// See [`Log::get_writer_witnessed_lsn`].
+    pub writer_witnessed_lsn: Lsn,
     /// The end of the durable frames, on the scale of [`Segment::base_offset`].
     durable_offset: u64,
     volume: FrameVolume,
@@ -91,6 +93,7 @@ impl LogState {
         let segment = Segment::new(path, header, base_offset);
         self.segments.push_back(Arc::new(segment));
         (self.durable, self.durable_offset) = (header.previous, base_offset + BLOCK_BYTES);
+        self.writer_witnessed_lsn = lsn;
         self.cache.evict_through(Lsn::MAX);
         self.volume.cut(lsn);
         self.cut_lsns.push(lsn);
@@ -127,6 +130,7 @@ impl Log {
             options: options.clone(),
             state: Mutex::new(LogState {
                 durable: end.position,
+                writer_witnessed_lsn: end.position.lsn,
                 durable_offset: last_segment.base_offset + align_up(end.offset),
                 segments: segments.into(),
                 volume: FrameVolume::new(end.position.lsn, verified_bytes),
@@ -145,6 +149,12 @@ impl Log {
     /// Returns the position of the last witnessed frame.
     pub fn get_durable_position(&self) -> LogPosition {
         self.state.lock().durable
+    }
+
+    /// Returns the durable LSN, less the last frames that only recoveries have witnessed. The process
+    /// that wrote those has not exposed them, and a power loss could have removed them.
+    pub fn get_writer_witnessed_lsn(&self) -> Lsn {
+        self.state.lock().writer_witnessed_lsn
     }
 
     /// Returns the position of the last synced frame. Recovery trims it if it is damaged before the
@@ -482,6 +492,7 @@ impl Log {
         for group in groups {
             for batch in group.get_batches() {
                 state.durable = batch.get_last();
+                state.writer_witnessed_lsn = state.durable.lsn;
                 state.unwitnessed.pop_front();
                 (state.volume).add_frames(batch.get_last().lsn, batch.get_length());
                 state.cache.push(batch.clone());

@@ -76,6 +76,7 @@ pub fn create_log(
         database_id,
         position: start,
         quorum_lsn: start.lsn,
+        recovered_lsn_count: 0,
     };
     witness.replace_file(file_system, directory)
 }
@@ -114,7 +115,8 @@ pub fn open_log(
     let witness = Witness {
         database_id,
         position: end.position,
-        quorum_lsn: scanned.quorum_lsn,
+        quorum_lsn: scanned.witness.quorum_lsn,
+        recovered_lsn_count: end.position.lsn - scanned.witness.get_writer_witnessed_lsn(),
     };
     // This syncs the directory, which also persists the removals of the repair and the name of a
     // segment that a killed process had just created.
@@ -129,9 +131,10 @@ pub fn open_log(
         scanned.report.frame_bytes,
         spares,
     ));
+    log.state.lock().writer_witnessed_lsn = witness.get_writer_witnessed_lsn();
     Ok(OpenedLog {
         writer: LogWriter::open(&log, end)?,
-        witness: WitnessWriter::open(&log, scanned.quorum_lsn)?,
+        witness: WitnessWriter::open(&log, witness.quorum_lsn)?,
         log,
         report: scanned.report,
     })

@@ -67,8 +67,7 @@ pub struct LogScanner {
     file_system: SharedFileSystem,
     witness_path: PathBuf,
     has_lost_witness_slot: bool,
-    database_id: DatabaseId,
-    quorum_lsn: Lsn,
+    witness: Witness,
     segments: Vec<Arc<Segment>>,
     /// The index of the segment that `reader` reads.
     segment_index: usize,
@@ -82,7 +81,7 @@ pub struct LogScanner {
 /// The result of a complete scan, from which recovery repairs the tail.
 pub(crate) struct ScannedLog {
     pub report: RecoveryReport,
-    pub quorum_lsn: Lsn,
+    pub witness: Witness,
     pub segments: Vec<Arc<Segment>>,
     /// The segment index and the location of `report.witnessed`.
     pub witnessed_at: (usize, Location),
@@ -111,8 +110,7 @@ impl LogScanner {
             file_system: file_system.clone(),
             witness_path: directory.join(WITNESS_FILE_NAME),
             has_lost_witness_slot: witness_damage.has_lost_slot,
-            database_id: witness.database_id,
-            quorum_lsn: witness.quorum_lsn,
+            witness,
             reader: SegmentReader::open(file_system, segment, 0)?,
             coverage: Coverage::NotReached,
             witnessed_at: None,
@@ -141,7 +139,7 @@ impl LogScanner {
     ) -> Result<Self> {
         let mut scanner = Self::open(file_system, directory, replay_after.lsn + 1)?;
         let build_error = |reason| StorageError::corrupt(&scanner.witness_path, 0, reason);
-        let found_id = scanner.database_id;
+        let found_id = scanner.witness.database_id;
         if found_id != database_id {
             return Err(build_error(format!(
                 "the log belongs to database {found_id}, expected {database_id}"
@@ -160,7 +158,7 @@ impl LogScanner {
 
     /// Returns the database to which the log belongs.
     pub fn get_database_id(&self) -> DatabaseId {
-        self.database_id
+        self.witness.database_id
     }
 
     /// Returns the findings so far. They are complete once `read_frame` has returned `None`.
@@ -282,7 +280,7 @@ impl LogScanner {
             witnessed_at: self.witnessed_at.expect("the verdict requires the witness"),
             last_at: (self.segment_index, self.reader.get_location()),
             report: self.report,
-            quorum_lsn: self.quorum_lsn,
+            witness: self.witness,
             segments: self.segments,
         })
     }

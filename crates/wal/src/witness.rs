@@ -48,6 +48,9 @@ pub(crate) struct Witness {
     pub position: LogPosition,
     /// The frames through this LSN are committed. At most `position.lsn`.
     pub quorum_lsn: Lsn,
+    /// The distance from `position` back to the last frame that its writer has witnessed. Only
+    /// recoveries have witnessed the later ones.
+    pub recovered_lsn_count: u64,
 }
 
 /// The torn or damaged copies in a witness file.
@@ -114,6 +117,11 @@ impl Witness {
         Ok((highest.expect("each lane has a copy"), damage))
     }
 
+    /// Returns the last LSN that the writer of its frame has witnessed, or a cut has made the end.
+    pub fn get_writer_witnessed_lsn(&self) -> Lsn {
+        self.position.lsn.saturating_sub(self.recovered_lsn_count)
+    }
+
     /// Atomically replaces the witness file with one that has this value in all slots.
     ///
     /// Recovery cannot write a slot in place: after a failed sync, the slot that reads as the
@@ -132,6 +140,7 @@ impl Witness {
         output.put_u64_le(self.position.checksum);
         output.put_u64_le(self.quorum_lsn);
         output.put_u8(MAX_WRITES_IN_FLIGHT as u8 - 1);
+        output.put_u64_le(self.recovered_lsn_count);
         let copy = FORMAT.seal(&contents);
         for chunk in slots.chunks_mut(COPY_STRIDE_BYTES) {
             chunk[..COPY_BYTES].copy_from_slice(&copy);
@@ -140,15 +149,17 @@ impl Witness {
 
     /// Returns a copy, and the length of the file that it was written to.
     fn decode(mut contents: &[u8]) -> (Self, usize) {
-        let witness = Self {
+        let mut witness = Self {
             database_id: DatabaseId(contents.get_u128_le()),
             position: LogPosition {
                 lsn: contents.get_u64_le(),
                 checksum: contents.get_u64_le(),
             },
             quorum_lsn: contents.get_u64_le(),
+            recovered_lsn_count: 0,
         };
         let last_lane_index = usize::from(contents.get_u8());
+        witness.recovered_lsn_count = contents.get_u64_le();
         (witness, (last_lane_index + 1) * LANE_BYTES)
     }
 }
@@ -184,14 +195,16 @@ impl WitnessWriter {
         let path = log.directory.join(WITNESS_FILE_NAME);
         let file = log.file_system.open(&path, OpenMode::WriteDirect);
         let file = LinkedFile::new(&*log.file_system, &path, file.context("open", &path)?)?;
+        let position = log.get_durable_position();
         Ok(Self {
             log: log.clone(),
             lanes: vec![(Some(Lane::new(file.clone())), 0)],
             file,
             last_witness: Witness {
                 database_id: log.database_id,
-                position: log.get_durable_position(),
+                position,
                 quorum_lsn,
+                recovered_lsn_count: position.lsn - log.get_writer_witnessed_lsn(),
             },
             stored_quorum_lsn: quorum_lsn,
             in_flight: WritesInFlight::new(),
@@ -246,7 +259,7 @@ impl WitnessWriter {
                 witness.position,
                 "a group is out of order"
             );
-            witness.position = batch.get_last();
+            (witness.position, witness.recovered_lsn_count) = (batch.get_last(), 0);
         }
         witness.quorum_lsn = quorum_lsn.clamp(witness.quorum_lsn, witness.position.lsn);
         if witness == self.last_witness {

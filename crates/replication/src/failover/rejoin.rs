@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - Frames are removed only after a complete copy of them is durable in `DIR/diverged/`.
-//! - Frames that this node has applied are removed only if a promotion has accepted their loss.
+//! - Frames that clients may have seen on this node are removed only if a promotion has accepted their loss.
 //! - Removing frames that were never committed changes no state, so reads continue meanwhile.
 
 use std::path::PathBuf;
@@ -68,9 +68,11 @@ impl NodeState {
             if (epochs.iter()).all(|epoch| epoch.term < self.get_record().term) {
                 return Ok(Rejoin::OutdatedUpstream);
             }
-            return Ok(Rejoin::Refused(format!(
-                "forked history: the upstream lacks the committed frames after LSN {fork_lsn}, although no promotion has accepted their loss"
-            )));
+            if self.get_exposed_lsn(&database) > fork_lsn {
+                return Ok(Rejoin::Refused(format!(
+                    "forked history: the upstream lacks the committed frames after LSN {fork_lsn}, although no promotion has accepted their loss"
+                )));
+            }
         }
         let saved = self
             .save_suffix(&database, database_id, fork_lsn, last)

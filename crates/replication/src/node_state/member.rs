@@ -8,8 +8,7 @@ use waybill_wal::Lsn;
 
 use super::{NodeState, Phase};
 use crate::log_view::{
-    find_lsn_before_empty_epochs, get_committed_frame, get_frame_rank, get_last_epoch_id,
-    get_log_rank,
+    find_lsn_before_empty_epochs, get_frame_rank, get_last_epoch_id, get_log_rank,
 };
 use crate::node_file::NodeRecord;
 use crate::protocol::{LogRank, MemberList, MemberState};
@@ -62,10 +61,11 @@ impl NodeState {
             log,
             is_empty: !has_database && !shared.has_unapplied_seed(),
             epoch_id: voting_database.and_then(get_last_epoch_id),
-            committed: voting_database.and_then(get_committed_frame),
+            committed: voting_database.and_then(|database| self.get_committed_frame(database)),
             applied_lsn,
             last_commit: voting_database.map_or_else(LogRank::default, |database| {
-                get_frame_rank(database, database.load_view().get_lsn())
+                let lsn = database.load_view().get_lsn();
+                get_frame_rank(database, lsn.min(self.get_exposed_lsn(database)))
             }),
             is_replayed: voting_database
                 .is_some_and(|database| applied_lsn >= find_lsn_before_empty_epochs(database)),

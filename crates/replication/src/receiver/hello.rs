@@ -5,7 +5,7 @@ use std::time::Duration;
 use waybill_engine::DiskLevel;
 
 use crate::NodeState;
-use crate::log_view::{find_epoch, get_committed_frame};
+use crate::log_view::find_epoch;
 use crate::protocol::{Hello, History, MemberState, Message, Purpose};
 
 /// Returns the first message of a connection.
@@ -18,7 +18,7 @@ pub(crate) fn create_hello(
     let record = node.get_record();
     let history = node.get_database().zip(record.get_database_id());
     let history = history.map(|(database, database_id)| {
-        let committed = get_committed_frame(&database);
+        let committed = node.get_committed_frame(&database);
         let position = database.get_log().get_durable_position();
         History {
             database_id,

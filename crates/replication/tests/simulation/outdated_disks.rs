@@ -592,18 +592,14 @@ fn sole_voter_repeats_the_term_that_its_rollback_has_lost() {
     }
 }
 
-/// A known issue: recovery takes the frame for a commit, although no witness has covered it.
-#[test]
-fn snapshot_with_a_lost_asynchronous_frame_needs_a_forced_promotion() {
-    let mut cluster = create_cluster(1, 0);
-    // The recovered frame counts as a commit that the later terms lack.
-    cluster.permit_violations(&[Invariant::NoUnshippedLoss]);
+/// Returns a cluster with k = 0 whose primary has lost a frame before its witness, as in a power loss,
+/// and a snapshot of that primary's disk which holds the frame.
+fn lose_unwitnessed_frame(follower_count: usize) -> (Cluster, FaultFileSystem) {
+    let mut cluster = create_cluster(follower_count, 0);
     let disk_without_frame = cluster.machines[PRIMARY].disk.clone_disk();
     let database = cluster.get_database(PRIMARY);
-    drop(crate::support::submit_command(
-        &database,
-        "COMMIT - DELETE parcels a",
-    ));
+    let command = format!("COMMIT - {}", format_put("unwitnessed", 10));
+    drop(submit_command(&database, &command));
     for stage in [Stage::Sequence, Stage::Write] {
         database.run_stage(stage).unwrap();
     }
@@ -614,17 +610,44 @@ fn snapshot_with_a_lost_asynchronous_frame_needs_a_forced_promotion() {
     cluster.restart_node(PRIMARY, Some(disk_without_frame));
     cluster.wait_for_primary();
     cluster.commit_rows("later", 1, 10);
-    cluster.set_sync_follower_count(1);
+    (cluster, snapshot)
+}
+
+#[test]
+fn snapshot_saves_the_unwitnessed_frame_that_its_original_has_lost_and_rejoins() {
+    for (follower_count, restart_count) in [(1, 0), (1, 2), (2, 0), (2, 2)] {
+        let (mut cluster, snapshot) = lose_unwitnessed_frame(follower_count);
+        cluster.set_sync_follower_count(1);
+        cluster.wait_for_convergence(FOLLOWER);
+        let digest = get_digest(&cluster.get_database(FOLLOWER));
+
+        cluster.set_reachable(PRIMARY, false);
+        cluster.restart_node(PRIMARY, Some(snapshot));
+        for _ in 0..restart_count {
+            cluster.run_for(Duration::from_millis(100));
+            cluster.restart_node(PRIMARY, None);
+        }
+        cluster.set_reachable(PRIMARY, true);
+
+        cluster.wait_for_primary();
+        cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, FOLLOWER));
+        assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
+        assert!(cluster.get_status(PRIMARY).diverged_directory.is_some());
+    }
+}
+
+#[test]
+fn clone_with_an_unwitnessed_frame_that_its_original_has_lost_halts_no_node() {
+    let (mut cluster, snapshot) = lose_unwitnessed_frame(1);
+    let clone_index = cluster.add_machine(snapshot, Some(PRIMARY));
+    cluster.start_node(clone_index).unwrap();
+    cluster.run_for(Duration::from_secs(5));
+    cluster.crash_node(clone_index);
+
+    let state = cluster.get_status(PRIMARY).state;
+    assert_eq!(state, State::Serving, "{}", cluster.describe_nodes());
+    cluster.commit_rows("last", 1, 10);
     cluster.wait_for_convergence(FOLLOWER);
-    let digest = get_digest(&cluster.get_database(FOLLOWER));
-
-    cluster.restart_node(PRIMARY, Some(snapshot));
-    cluster.run_for(Duration::from_secs(10));
-
-    cluster.assert_wait(FOLLOWER, WaitReason::ForkedHistory, &["0"]);
-    cluster.run_admin_command(FOLLOWER, FORCE_PROMOTE).unwrap();
-    cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, FOLLOWER));
-    assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
 }
 
 /// Rewrites the node file of a first epoch without the extension, which earlier releases lack.

@@ -12,7 +12,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use waybill_engine::Membership;
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::{AdminCommand, Role, State};
+use waybill_replication::AdminCommand;
 
 use super::{FaultInjector, InjectFault, choose_crash_kind};
 use crate::node::{Machine, create_disk};
@@ -440,20 +440,8 @@ impl Cluster {
                 .record_event("clones destroyed", format_args!(""));
             self.machines[index].suspended_until = Duration::ZERO;
             self.run_for(ENROLLMENT_TIME)?;
-            // An asynchronous snapshot can hold frames that a power loss has removed since. They look
-            // like lost commits, and halt the primary until its restart.
-            let halt = (self.machines[index].get_status())
-                .filter(|status| (status.role, status.state) == (Role::Primary, State::Halted))
-                .filter(|status| {
-                    (status.membership.as_ref()).is_some_and(|it| !it.is_synchronous())
-                })
-                .and_then(|status| status.wait)
-                .filter(|_| clone.has_held_fork);
-            self.world
-                .forked_clones
-                .extend(halt.iter().flat_map(|wait| wait.nodes.clone()));
             // A superseded process must also rejoin without a restart.
-            if self.world.random.random() && halt.is_none() {
+            if self.world.random.random() {
                 self.check_liveness()?;
             } else {
                 self.crash_node(index, CrashKind::Kill)?;

@@ -69,8 +69,6 @@ pub(crate) struct Machine {
     /// Whether the disk is a snapshot, whose unsynced frames its original may have lost. The node
     /// may keep them until it serves.
     pub may_hold_fork: bool,
-    /// Whether the log of such a snapshot has disagreed with the model.
-    pub has_held_fork: bool,
     /// Each start takes one of these faults.
     pub planned_faults: VecDeque<DiskFault>,
     /// The machine takes no step before this time.
@@ -106,7 +104,6 @@ impl Machine {
             index,
             disk,
             may_hold_fork: false,
-            has_held_fork: false,
             progress: Progress::default(),
             must_refuse_service: false,
             planned_faults: VecDeque::new(),
@@ -408,7 +405,6 @@ impl Machine {
                     break;
                 };
                 if !agrees_with_history(&database, &world.model) {
-                    self.has_held_fork = true;
                     world.history.record_vote(&process.driver);
                     break;
                 }

@@ -38,9 +38,6 @@ pub enum WaitKind {
     /// The disk on which the last primary has acknowledged alone is lost, or rolled back to before
     /// its term.
     LastPrimary,
-    /// A snapshot of an asynchronous primary has recovered a frame that its original lost before the
-    /// witness. That looks like an acknowledged commit which a later term lacks.
-    ForkedSnapshot,
     /// A forced promotion was interrupted.
     RepeatedOverride,
 }
@@ -54,7 +51,6 @@ impl WaitKind {
             Self::NewFollower => "losses declared for a new follower",
             Self::Majority => "promotions forced without a majority",
             Self::LastPrimary => "promotions forced without the last primary",
-            Self::ForkedSnapshot => "promotions forced past a forked snapshot",
             Self::RepeatedOverride => "promotions forced again",
         }
     }
@@ -64,7 +60,6 @@ impl WaitKind {
             Self::Voters | Self::Majority => WaitReason::Voters,
             Self::Followers | Self::NewFollower => WaitReason::Followers,
             Self::LastPrimary => WaitReason::LastPrimary,
-            Self::ForkedSnapshot => WaitReason::ForkedHistory,
             Self::RepeatedOverride => WaitReason::ForcedPromotion,
         }
     }
@@ -244,8 +239,7 @@ impl Wait {
         } else {
             // The runbook adds `--without-majority` for a lost primary only after a refusal.
             let is_repeated = cluster.get_report().counters.get_count(name) > 0;
-            let has_majority = matches!(kind, WaitKind::LastPrimary | WaitKind::ForkedSnapshot);
-            cluster.force_promotion(!has_majority || is_repeated);
+            cluster.force_promotion(kind != WaitKind::LastPrimary || is_repeated);
         }
         cluster.world.has_override = true;
         (cluster.world).record_event(name, format_args!("{lost_ids:?}"));

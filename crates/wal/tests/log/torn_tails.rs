@@ -22,6 +22,27 @@ fn clean_stop_reports_no_torn_tail() -> Result {
 }
 
 #[test]
+fn frames_that_only_recoveries_have_witnessed_are_known_until_the_next_group() -> Result {
+    let (mut file_system, mut log) = TestLog::create(0);
+    log.commit_frames(&[100])?;
+    for (frame_count, durable_lsn) in [(2, 3), (0, 3), (1, 4)] {
+        if frame_count > 0 {
+            log.write_frames(&vec![100; frame_count])?;
+        }
+        file_system = file_system.simulate_kill();
+        log = log.recover(&file_system);
+        log.opened.witness.record_with_quorum(&[], durable_lsn)?;
+        assert_eq!(log.opened.log.get_durable_position().lsn, durable_lsn);
+        assert_eq!(log.opened.log.get_writer_witnessed_lsn(), 1);
+    }
+    log.commit_frames(&[100])?;
+    assert_eq!(log.opened.log.get_writer_witnessed_lsn(), 5);
+    let recovered = log.recover(&file_system.simulate_kill());
+    assert_eq!(recovered.opened.log.get_writer_witnessed_lsn(), 5);
+    Ok(())
+}
+
+#[test]
 fn missing_early_sector_of_unsynced_group_is_trimmed_despite_later_sectors() -> Result {
     let (original, mut log) = TestLog::create(0);
     log.commit_frames(&[100])?;
