@@ -40,9 +40,9 @@ pub(crate) fn get_last_epoch_id(database: &Database) -> Option<u64> {
 impl NodeState {
     /// Returns the last LSN of `database` that clients may have seen on this node.
     ///
-    /// Recovery applies the frames that an asynchronous primary has left above its witness. The node
-    /// serves them only after a further frame, that of a later epoch. Until then, that epoch may lack
-    /// them: this disk can be a snapshot whose original has lost them in a power loss.
+    /// Recovery applies the frames that an asynchronous primary has left above its witness. Until the
+    /// node serves or logs a further frame, a later term may lack them: this disk can be a snapshot
+    /// whose original has lost them in a power loss.
     pub(crate) fn get_exposed_lsn(&self, database: &Database) -> Lsn {
         // Read first, so that a frame which is witnessed meanwhile does not count as recovered.
         let quorum_lsn = database.get_quorum_lsn();
@@ -50,7 +50,8 @@ impl NodeState {
         let led_epoch_lsn = self.get_record().extension.epoch_start.map(|(lsn, _)| lsn);
         let has_led_last_epoch = (database.get_epochs().last())
             .is_some_and(|epoch| Some(epoch.first_lsn) == led_epoch_lsn);
-        match has_led_last_epoch && !self.options.allow_stale_reads {
+        let may_have_served = self.options.allow_stale_reads || self.get_readable().is_ok();
+        match has_led_last_epoch && !may_have_served {
             true => quorum_lsn.min(database.get_log().get_writer_witnessed_lsn()),
             false => quorum_lsn,
         }

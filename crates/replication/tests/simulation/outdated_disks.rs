@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use waybill_cluster_driver::Invariant;
-use waybill_engine::{Stage, TERM_LSN_GAP, list_jumps};
+use waybill_engine::{Database, Stage, TERM_LSN_GAP, list_jumps};
 use waybill_faultfs::FaultFileSystem;
 use waybill_replication::{AdminCommand, State, Unavailable, WaitReason};
 use waybill_vfs::{FileSystem, OpenMode, SealedFormat};
@@ -592,19 +592,23 @@ fn sole_voter_repeats_the_term_that_its_rollback_has_lost() {
     }
 }
 
+fn write_unwitnessed_frame(database: &Database) {
+    let command = format!("COMMIT - {}", format_put("unwitnessed", 10));
+    drop(submit_command(database, &command));
+    for stage in [Stage::Sequence, Stage::Write] {
+        database.run_stage(stage).unwrap();
+    }
+    let log = database.get_log();
+    assert!(log.get_durable_position().lsn < log.get_synced_position().lsn);
+}
+
 /// Returns a cluster with k = 0 whose primary has lost a frame before its witness, as in a power loss,
 /// and a snapshot of that primary's disk which holds the frame.
 fn lose_unwitnessed_frame(follower_count: usize) -> (Cluster, FaultFileSystem) {
     let mut cluster = create_cluster(follower_count, 0);
     let disk_without_frame = cluster.machines[PRIMARY].disk.clone_disk();
     let database = cluster.get_database(PRIMARY);
-    let command = format!("COMMIT - {}", format_put("unwitnessed", 10));
-    drop(submit_command(&database, &command));
-    for stage in [Stage::Sequence, Stage::Write] {
-        database.run_stage(stage).unwrap();
-    }
-    let log = database.get_log();
-    assert!(log.get_durable_position().lsn < log.get_synced_position().lsn);
+    write_unwitnessed_frame(&database);
     let snapshot = cluster.machines[PRIMARY].disk.clone_disk();
     drop(database);
     cluster.restart_node(PRIMARY, Some(disk_without_frame));
@@ -648,6 +652,25 @@ fn clone_with_an_unwitnessed_frame_that_its_original_has_lost_halts_no_node() {
     assert_eq!(state, State::Serving, "{}", cluster.describe_nodes());
     cluster.commit_rows("last", 1, 10);
     cluster.wait_for_convergence(FOLLOWER);
+}
+
+#[test]
+fn clone_without_a_primary_serves_no_unwitnessed_frame() {
+    let mut cluster = create_cluster(2, 0);
+    cluster.machines[PRIMARY].is_log_stalled = true;
+    write_unwitnessed_frame(&cluster.get_database(PRIMARY));
+    let snapshot = cluster.machines[PRIMARY].disk.clone_disk();
+    let clone_index = cluster.add_machine(snapshot, Some(PRIMARY));
+    cluster.start_node(clone_index).unwrap();
+    cluster.wait_until(|cluster| {
+        cluster.get_status(clone_index).node_id != cluster.get_status(PRIMARY).node_id
+    });
+
+    cluster.crash_node(PRIMARY);
+    cluster.run_for(Duration::from_secs(5));
+
+    let is_readable = cluster.get_node(clone_index).get_readable().is_ok();
+    assert!(!is_readable, "{}", cluster.describe_nodes());
 }
 
 /// Rewrites the node file of a first epoch without the extension, which earlier releases lack.
