@@ -14,6 +14,8 @@ pub struct Durability<'a> {
     primary: Location<'a>,
     /// The voters besides the primary.
     followers: Vec<Location<'a>>,
+    /// How many of `followers` are not connected to the primary.
+    absent_count: usize,
 }
 
 /// Where a voter runs.
@@ -38,7 +40,13 @@ impl<'a> Durability<'a> {
             (info.list_peers("voter").enumerate().map(parse_location)).collect();
         let primary_address = info.get("primary_address")?;
         let index = (voters.iter()).position(|voter| voter.address == primary_address)?;
+        let is_absent = |&(_, node_id): &(&str, &str)| {
+            info.is_primary()
+                && info.get("node_id") != Some(node_id)
+                && (info.list_peers("follower")).all(|follower| follower.1 != node_id)
+        };
         Some(Self {
+            absent_count: info.list_peers("voter").filter(is_absent).count(),
             sync_follower_count: info.get_u64("sync_followers")? as usize,
             has_sync_opt_out: info.get_u64("sync_opt_out") == Some(1),
             is_changing: info.get_u64("voter_change_pending") == Some(1),
@@ -115,7 +123,11 @@ impl<'a> Durability<'a> {
             1 => format!("{copy_count} nodes, but possibly on only 1 machine,"),
             count => format!("{copy_count} nodes, but possibly on only {count} machines,"),
         };
+        let present_count = follower_count - self.absent_count;
         let failover = match follower_count > required_count {
+            true if present_count <= required_count || 2 * present_count <= follower_count + 1 => {
+                "Too many voters are absent to replace a lost primary"
+            }
             true => "A lost primary is replaced automatically",
             false => "Commits stop if any voter is lost",
         };
@@ -155,6 +167,7 @@ mod tests {
             is_changing: false,
             primary: voters.next().unwrap(),
             followers: voters.collect(),
+            absent_count: 0,
         }
     }
 
@@ -172,6 +185,24 @@ mod tests {
         ] {
             let durability = create_durability(sync_follower_count, addresses);
             assert_eq!(durability.count_machines(), expected_count, "{addresses:?}");
+        }
+    }
+
+    #[test]
+    fn failover_is_claimed_only_if_the_connected_voters_could_commit() {
+        for (sync_follower_count, voters, absent_count, has_failover) in [
+            (1, "a b c", 0, true),
+            (1, "a b c", 1, false),
+            (1, "a b c d e", 1, true),
+            (1, "a b c d e", 2, false),
+            (3, "a b c d e", 1, false),
+        ] {
+            let durability = Durability {
+                absent_count,
+                ..create_durability(sync_follower_count, voters)
+            };
+            let text = durability.describe();
+            assert_eq!(text.contains("automatically"), has_failover, "{text}");
         }
     }
 

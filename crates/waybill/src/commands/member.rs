@@ -91,6 +91,10 @@ pub async fn run(options: Options) -> Result<ExitCode> {
         }
         result?;
         info = fetch_info(&address, &connector).await?;
+        if is_lost && !info.is_primary() {
+            let message = "the declaration is stored; the voters change with the next election";
+            writeln!(io::stderr(), "{message}")?;
+        }
     }
     print_voters(&info)?;
     Ok(ExitCode::SUCCESS)

@@ -112,7 +112,10 @@ fn format_row(node: &DiscoveredNode) -> [String; 9] {
         get_cell("applied_lsn"),
         get_cell("durable_lsn"),
         get_cell("checkpoint_lsn"),
-        get_cell("lag_ms"),
+        match get_cell("lag_ms") {
+            lag_ms if lag_ms == u32::MAX.to_string() => "unknown".to_owned(),
+            lag_ms => lag_ms,
+        },
         detail.unwrap_or_default(),
     ]
 }
