@@ -30,6 +30,7 @@ async fn cascade_streams_survives_relay_loss_and_reseeds() {
     assert_eq!(leaf.node.get_status().primary_address, primary.address);
 
     drop(relay);
+    let relay_lsn_limit = primary.node.get_status().quorum_lsn;
     primary.commit_rows("second", 100, 60_000).await;
     leaf.wait_for_convergence(&primary).await;
     assert_eq!(
@@ -39,7 +40,7 @@ async fn cascade_streams_survives_relay_loss_and_reseeds() {
 
     let database = primary.node.get_writable().unwrap();
     database.request_checkpoint().await.unwrap();
-    wait_until(|| database.get_log().get_start_position().lsn > 50).await;
+    wait_until(|| database.get_log().get_start_position().lsn > relay_lsn_limit).await;
     let relay = start_server(&root, "relay", Some(&primary)).await;
     primary.commit_rows("third", 100, 100).await;
     relay.wait_for_convergence(&primary).await;

@@ -53,15 +53,23 @@ impl Server {
         }
     }
 
+    /// The primary's LSN is read at each poll, because its changes of the membership advance it.
     pub async fn wait_for_convergence(&self, primary: &Self) {
-        let expected = get_digest(&primary.node.get_readable().unwrap());
+        let expected_database = primary.node.get_readable().unwrap();
         wait_until(|| {
-            self.node
-                .get_readable()
-                .is_ok_and(|database| database.get_view().get_lsn() == expected.0)
+            let lsn = expected_database.get_view().get_lsn();
+            let database = self.node.get_readable().ok();
+            let Some(database) = database.filter(|it| it.get_view().get_lsn() == lsn) else {
+                return false;
+            };
+            let (actual, expected) = (get_digest(&database), get_digest(&expected_database));
+            assert!(
+                actual.0 != expected.0 || actual == expected,
+                "{actual:?} != {expected:?}"
+            );
+            actual == expected
         })
         .await;
-        assert_eq!(get_digest(&self.node.get_readable().unwrap()), expected);
     }
 }
 
