@@ -184,7 +184,8 @@ impl Settings {
         let database = &mut settings.database;
         database.checkpoint_interval_bytes = database.checkpoint_interval_bytes.min(32 << 10);
         if settings.has_failover || seed.is_multiple_of(3) {
-            database.log_retention_bytes = u64::MAX;
+            // A full disk would release the log for its reserve, and the intact node need a re-seed.
+            (database.log_retention_bytes, database.disk_reserve_bytes) = (u64::MAX, 0);
         }
         settings
     }
