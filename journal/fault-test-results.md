@@ -160,7 +160,6 @@ The worst wrote a purged column back into the files, reported an undo as done, a
 
 A reader compared every changed test since `b60a7f7c`, and accepted the ten bug scripts whose set-up the new default had changed. Four tests had become weaker after failures under load, and are restored. These remain:
 
-- `ForkedSnapshot` is a new exemption from the simulation's check of progress.
 - `reads_that_saturate_the_cores_are_refused` waits 120 s in place of 1 s. Only unit tests check the timing.
 - Nearly all process tests start at LSN 1, as `waybill cluster` does, and so skip the gap after a separate `init`.
 - Two claims about the memory budget have lost their unit tests.

@@ -233,6 +233,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [Slow readers made the node refuse every reply above 16 KiB](bug-slow-readers-refuse-other-replies.md)
 - [A large page on a slow link timed out at every attempt](bug-slow-reply-times-out.md)
 - [Slow votes raised the term without end](bug-slow-votes-raise-terms.md)
+- [A snapshot with a frame that its original had lost stopped the cluster](bug-snapshot-recovers-lost-frame.md)
 - [Every export failed on a follower with one damaged block](bug-snapshots-prefer-damaged-follower.md)
 - [A stall aborted an import whose client was waiting](bug-stall-aborts-import.md)
 - [Rows did not age while commits stalled](bug-stall-stops-row-age.md)

@@ -129,7 +129,6 @@ All checks then apply as before: the history only grows, and all nodes converge 
 | `NewFollower` | With k = 0, the oldest followers are lost | No new follower streams | The same | 5 | 1.3 |
 | `Majority` | Most synchronous voters are lost | No frame commits | `promote --accept-data-loss --without-majority` | 5 | 0.1 |
 | `LastPrimary` | The disk on which a primary has acknowledged alone is lost, or from before its term | The same | `promote --accept-data-loss`, and after a refusal the same | 20 | 6, and 19 with k = 0 only |
-| `ForkedSnapshot` | A snapshot of an asynchronous primary has applied a frame that the model lacks, and a later term exists | The same | As for `LastPrimary` | 1 | Once in 100,000 seeds |
 | `RepeatedOverride` | A node is in the term of a forced promotion that has no frame | The same, unless that promotion finishes | As for `Majority` | 3 | 0.2 |
 
 The operator reads the reply to each declaration. It repeats one only to a node that has answered with an error or has restarted, and to none while the
@@ -201,7 +200,7 @@ These seeds failed later. Their numbers are historical.
 | `transitions --sync-followers 2` 54085 | The operator forced the promotion of a node with `--no-vote`, and kept that flag | It removes the flag |
 | `transitions` 40464, and later `failover` 92: a forced promotion finished without a second command | The oracle. A candidate repeats a failed attempt for the same command | The wait is asserted only if that process has ended |
 | `old-disks` 8400100175: a false halt | The product. A follower stayed halted between its rewind and its next connection | The rewind ends the halt |
-| `old-disks` 8500100317: with k = 0, a primary waited for a destroyed clone | The clone's snapshot held a frame that a power loss had removed since. To the primary that looks like a commit which it has lost, so it halted. The operator lacked the documented steps | It restarts the primary, and declares that clone lost, only with k = 0 and if the clone's log has disagreed with the model |
+| `old-disks` 8500100317: with k = 0, a primary waited for a destroyed clone | [The product](bug-snapshot-recovers-lost-frame.md). We first blamed the operator, and let it restart the primary and declare the clone lost | That exemption is deleted |
 | Random history `Overrides` 20867: a restarted primary reported `election` for ever | The product. It took the primary of an earlier, forked term for one that it could fetch from | It reports `forked_history` |
 | Random history `Clone` 10306 | [The product](bug-forced-promotion-prefers-empty-term.md) | |
 | `small-disks` 9401532: a voter and a named follower were lost while k rose, and the primary restarted | The operator declared only the voter, because the oracle expected a wait for followers only with k = 0. The wait is needed: that follower may lack the rise, and have an older membership in which the lost voter could promote it | The oracle requires it whenever the membership names followers (`named_follower_is_declared_lost_with_a_voter_that_is_lost_while_k_rises`) |
@@ -210,7 +209,8 @@ These seeds failed later. Their numbers are historical.
 | `transitions` 31100077005: a copy of the first primary, which knows no other node, was never called | The product called only its three latest former voters, and the ids of replaced disks had filled those | It calls all of them in turns, three at a time |
 | `columns` 32500008001: a seed took over 120 s after repeated power losses | [The product](resumed-copies.md#what-to-trust-after-a-crash) backed off for each damaged partial file | It continues at once |
 | `transitions --sync-followers 0` 32400050011: the winner of a switchover lost its epoch frame, and a follower its disk | The oracle took the running predecessor for the last primary. The wait is needed: an older disk of the winner looks the same, and may lack commits that only that follower has | The oracle uses the last stored term (`follower_is_declared_lost_after_a_winner_has_lost_its_epoch_frame`) |
-| `old-disks --sync-followers default` 32100127014: a node got a snapshot from before k rose, with a frame that a power loss had removed since | The operator lacked the documented step for `forked_history`. Once recovered, that frame looks like a commit which the disk acknowledged beside its clone. But the first recovery sees it beyond the witness, so a node could remember that it was never exposed | **Open.** No commit is lost. The oracle accepts the wait as `ForkedSnapshot`, which is a new exemption. `snapshot_with_a_lost_asynchronous_frame_needs_a_forced_promotion` shows it |
+| `old-disks --sync-followers default` 32100127014, and `--sync-followers 0` 41200050016: a node got a snapshot with a frame that a power loss had removed since | [The product](bug-snapshot-recovers-lost-frame.md) | The witness records which frames only a recovery has covered |
+| `repairs` 41400480012: a damaged primary found no peer | The scenario. It retains the log so that its intact node needs no re-seed, but a full disk released that log. The damaged primary then had the only copy of its last rows | Those seeds have no disk reserve, so a full disk releases no log. They keep all faults |
 | `indexes` 31400057003: an index was still unswept 120 s after the last commit | The product. A sweep of 38 s was followed by a pause of three times that, on an idle primary | The pause ends 2 s after the last commit |
 
 **Why k = 0 needs a forced promotion after 19 of 100 runs with old disks.** Each is a primary that is rolled back to before its last election. In one history its disk was rolled back in place. In the other, the current disk exists and
