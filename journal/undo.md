@@ -38,6 +38,20 @@ The receipt of an undone import stays: users may not delete receipts, and the ne
 | 3,000 rows of 200 kB took 740 MiB | Batches end by bytes too |
 | `KEEPNEWER` logged the stored image, which brought a purged column back | The commit removes dropped columns, and the trailer, which no logged row may have |
 
+## An id is only a claim
+
+The stack trusted commit ids. A write whose id had the generated shape, `undo-LSN-<24 hexadecimal digits>@lsnN`, popped the commit that it named, and was then overwritten. The new test lost six of six such rows,
+also through `FILL` and `PUTIFABSENT`, which needed no entry on the stack.
+
+| Option | Verdict |
+|---|---|
+| Refuse such ids in the server | The command is an ordinary client, so it could not send them either |
+| Ignore ids, and compare values only | A row that was recreated and then erased would return, and so would the old value over a later write of an equal one |
+| Hold a hash of each row after the commit | A dropped column changes the hash, and the feed has only patches for some rows |
+| The id proposes, and the values decide (built) | A row that such a commit has written is reverted only if it has the values that the bad commit left. Those come from a second restore, at the commit's LSN, which only such a row causes |
+
+Values cannot show the deletion of an absent row. No undo sends one, so it never pops the stack. What remains is a commit that names another one and restores exactly its rows, which is an undo.
+
 ## Under load
 
 On a machine with over two runnable threads per core, the undo of a `DELETERANGE` of a million rows of 230 bytes took 35 s, 21 s of CPU time and 200 MB. It reads each old row three times, because it holds no values.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
-use std::path::Path;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use waybill_backup::{Repository, RestoreTarget, RowSelection};
@@ -19,6 +19,7 @@ const MAX_PREFIX_COUNT: usize = 1024;
 
 pub struct ArchivedCommit<'a> {
     repository: &'a Repository,
+    spool_directory: PathBuf,
     pub lsn: Lsn,
     /// The feed cursor after it.
     pub cursor: String,
@@ -124,7 +125,11 @@ async fn visit_changes(
 }
 
 impl<'a> ArchivedCommit<'a> {
-    pub async fn read(repository: &'a Repository, lsn: Lsn) -> Result<Self> {
+    pub async fn read(
+        repository: &'a Repository,
+        lsn: Lsn,
+        spool_directory: PathBuf,
+    ) -> Result<Self> {
         let mut common_prefixes = BTreeMap::<String, Vec<u8>>::new();
         let (mut prefixes, mut max_length) = (BTreeSet::<Vec<u8>>::new(), usize::MAX);
         let add_changes = async |changes: Vec<Change>| {
@@ -159,6 +164,7 @@ impl<'a> ArchivedCommit<'a> {
         ensure!(!prefixes.is_empty(), "LSN {lsn} has changed no row");
         Ok(Self {
             repository,
+            spool_directory,
             lsn,
             cursor,
             common_prefixes,
@@ -183,13 +189,26 @@ impl<'a> ArchivedCommit<'a> {
         Ok(())
     }
 
-    /// Restores the state before the commit, and lists the rows whose values the commit has changed.
-    pub async fn create_plan(&self, spool_directory: &Path) -> Result<Plan> {
+    /// Restores the changed rows as they were at `lsn`.
+    async fn open_state(&self, lsn: Lsn) -> Result<ArchivedState> {
         let tables = self.common_prefixes.keys().map(String::as_str);
         let selection = RowSelection::new(tables, self.prefixes.iter().map(Vec::as_slice));
-        let target = RestoreTarget::Lsn(self.lsn - 1);
-        let old_state = ArchivedState::open(self.repository, target, &selection, spool_directory);
-        let mut plan = Plan::new(self.lsn, old_state.await?);
+        let target = RestoreTarget::Lsn(lsn);
+        ArchivedState::open(self.repository, target, &selection, &self.spool_directory).await
+    }
+
+    /// Restores the state after the commit, if a row of `plan` needs it.
+    pub async fn load_committed_state(&self, plan: &mut Plan) -> Result<()> {
+        let mut rows = plan.tables.values().flat_map(|table| table.rows.values());
+        if plan.committed_state.is_none() && rows.any(|row| row.later_writes.needs_comparison()) {
+            plan.committed_state = Some(self.open_state(self.lsn).await?);
+        }
+        Ok(())
+    }
+
+    /// Restores the state before the commit, and lists the rows whose values the commit has changed.
+    pub async fn create_plan(&self) -> Result<Plan> {
+        let mut plan = Plan::new(self.lsn, self.open_state(self.lsn - 1).await?);
         for table in self.common_prefixes.keys() {
             let schema = plan.old_state.client.get_schema(table).await?;
             (plan.tables).insert(table.clone(), TablePlan::new(schema.definition));

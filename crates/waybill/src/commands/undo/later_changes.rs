@@ -150,6 +150,7 @@ fn apply_change(
     (lsn, undone_lsn): (Lsn, Option<Lsn>),
 ) -> bool {
     let is_reverted = |row: &PlannedRow| matches!(row.verdict, Verdict::Revert { .. });
+    let is_deletion = matches!(change, Change::Delete { .. } | Change::DeleteRange { .. });
     let mut record_write = |key: &[u8], row: &mut PlannedRow| {
         if let Verdict::Revert { version: 0, .. } = row.verdict {
             table.withdrawn_keys.push(key.into());
@@ -157,13 +158,14 @@ fn apply_change(
         if is_reverted(row) {
             row.verdict = Verdict::Conflict(Reason::Written);
         }
-        row.later_writes.record_write(lsn, undone_lsn);
+        row.later_writes.record_write(lsn, undone_lsn, is_deletion);
     };
     match (change, get_changed_key(change)) {
         // Only the row shows whether these have changed it.
         (Change::PutIfAbsent { .. } | Change::Fill { .. }, Some(key)) => {
             return table.rows.get_mut(key).is_some_and(|row| {
                 row.later_writes.is_incomplete = true;
+                row.later_writes.has_undo |= undone_lsn.is_some();
                 is_reverted(row)
             });
         }

@@ -75,13 +75,13 @@ async fn undo_commit(options: &Options) -> Result<()> {
     let key_file = options.key.encryption_key_file.as_deref();
     let repository = Repository::open(&options.repository, key_file).await?;
     let client = options.nodes.connect_client().await?;
-    let commit = ArchivedCommit::read(&repository, lsn).await?;
-    commit.check_history(&client).await?;
     let spool_directory = (options.spool_directory.clone()).unwrap_or_else(std::env::temp_dir);
-    let mut plan = commit.create_plan(&spool_directory).await?;
+    let commit = ArchivedCommit::read(&repository, lsn, spool_directory).await?;
+    commit.check_history(&client).await?;
+    let mut plan = commit.create_plan().await?;
     let mut later_changes = LaterChanges::new(&client, &repository, &commit);
 
-    let undo_lsn = run_attempts(options, &client, &mut plan, &mut later_changes).await?;
+    let undo_lsn = run_attempts(options, &client, &commit, &mut plan, &mut later_changes).await?;
     let is_listed = |verdict| match verdict {
         Verdict::Unchanged => false,
         Verdict::Revert { .. } => options.dry_run,
@@ -123,12 +123,14 @@ async fn undo_commit(options: &Options) -> Result<()> {
 async fn run_attempts(
     options: &Options,
     client: &Client,
+    commit: &ArchivedCommit<'_>,
     plan: &mut Plan,
     later_changes: &mut LaterChanges<'_>,
 ) -> Result<Option<Lsn>> {
     let mut last_error = anyhow::anyhow!("concurrent commits have changed its rows");
     for attempt in 0..MAX_ATTEMPT_COUNT {
         later_changes.read_to_end(plan).await?;
+        commit.load_committed_state(plan).await?;
         decide_rows(client, plan).await?;
         later_changes.read_to_end(plan).await?;
         if plan.has_outdated_verdicts {

@@ -37,20 +37,28 @@ pub enum Reason {
     TableDropped,
 }
 
-/// The later commits that have written a row, without those that an undo has cancelled.
+/// The later commits that have written a row, without those that an undo claims to have cancelled.
 #[derive(Default)]
 pub struct LaterWrites {
     /// Oldest first.
     lsns: Vec<Lsn>,
     /// Whether some are missing in `lsns`, so that no undo proves the row to be as the commit has left it.
     pub is_incomplete: bool,
+    /// Whether a commit with the id of an undo has written the row. Any client can send such an id, so
+    /// the row counts as untouched only if it has the values that the reverted commit has left.
+    pub has_undo: bool,
+    is_last_deletion: bool,
 }
 
 impl LaterWrites {
     const MAX_LSN_COUNT: usize = 8;
 
     /// Records a write by the commit at `lsn`, which may be the undo of the one at `undone_lsn`.
-    pub fn record_write(&mut self, lsn: Lsn, undone_lsn: Option<Lsn>) {
+    pub fn record_write(&mut self, lsn: Lsn, undone_lsn: Option<Lsn>, is_deletion: bool) {
+        self.has_undo |= undone_lsn.is_some();
+        // No undo deletes an absent row, and the values would not show that it was erased.
+        let was_deleted = std::mem::replace(&mut self.is_last_deletion, is_deletion);
+        let undone_lsn = undone_lsn.filter(|_| !(was_deleted && is_deletion));
         let last_lsn = self.lsns.last().copied();
         if last_lsn.is_some() && last_lsn == undone_lsn && !self.is_incomplete {
             self.lsns.pop();
@@ -63,6 +71,11 @@ impl LaterWrites {
 
     pub fn is_empty(&self) -> bool {
         self.lsns.is_empty()
+    }
+
+    /// Returns whether only the row's values can show that all later writes were undone.
+    pub fn needs_comparison(&self) -> bool {
+        self.has_undo && self.is_empty()
     }
 }
 
@@ -112,7 +125,8 @@ impl TablePlan {
         row.min_version = (versions.into_iter().flatten()).fold(row.min_version, Lsn::min);
     }
 
-    /// Returns the values of `old_row` under the present names, without those of dropped columns.
+    /// Returns the values of `old_row`, of before or after the commit, under the present names, without
+    /// those of dropped columns.
     pub fn list_old_values<'a>(&'a self, old_row: &'a Row) -> Vec<(&'a str, ColumnValue<'a>)> {
         // A row has its columns in the order of the definition.
         let mut names = self.definition.columns.iter().zip(&self.current_names);
@@ -163,6 +177,8 @@ pub struct Plan {
     /// The commit to revert.
     pub lsn: Lsn,
     pub old_state: ArchivedState,
+    /// The state after the commit, once a row [needs it](LaterWrites::needs_comparison).
+    pub committed_state: Option<ArchivedState>,
     pub tables: BTreeMap<String, TablePlan>,
     /// The versions that the commit, or a later undo, has given to rows. No other commit has any of them.
     pub versions: HashSet<Lsn>,
@@ -198,6 +214,7 @@ impl Plan {
         Self {
             lsn,
             old_state,
+            committed_state: None,
             tables: BTreeMap::new(),
             versions: HashSet::new(),
             revert_bytes: 0,
@@ -231,7 +248,7 @@ impl Plan {
     }
 }
 
-/// Returns the LSN that the commit with `id` has undone, if the id is one that this command generates.
+/// Returns the LSN that the commit with `id` claims to undo, if the id is one that this command generates.
 pub fn parse_undone_lsn(id: &[u8]) -> Option<Lsn> {
     let (lsn, suffix) = str::from_utf8(id.strip_prefix(b"undo-")?)
         .ok()?

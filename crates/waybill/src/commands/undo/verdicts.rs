@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::Result;
 use futures_util::TryStreamExt;
-use futures_util::future::try_join;
+use futures_util::future::try_join3;
 use waybill_client::{
     Client, ColumnValue, ErrorCode, Find, IndexDescription, IndexState, Lsn, Query, Row,
 };
@@ -22,7 +22,8 @@ pub async fn decide_rows(client: &Client, plan: &mut Plan) -> Result<()> {
         let verdicts = match table.is_dropped {
             true => vec![Verdict::Conflict(Reason::TableDropped); table.rows.len()],
             false => {
-                let clients = (&plan.old_state.client, client);
+                let committed_client = plan.committed_state.as_ref().map(|state| &state.client);
+                let clients = (&plan.old_state.client, committed_client, client);
                 decide_table(clients, table, &plan.versions, &mut plan.revert_bytes).await?
             }
         };
@@ -33,7 +34,7 @@ pub async fn decide_rows(client: &Client, plan: &mut Plan) -> Result<()> {
 
 /// Returns the verdicts in key order.
 async fn decide_table(
-    (old_client, client): (&Client, &Client),
+    (old_client, committed_client, client): (&Client, Option<&Client>, &Client),
     table: &TablePlan,
     commit_versions: &HashSet<Lsn>,
     revert_bytes: &mut usize,
@@ -46,22 +47,34 @@ async fn decide_table(
     // An index that is newer than the old rows can have duplicates among them.
     let (mut future_owners, mut duplicates) = (HashMap::new(), Vec::new());
     let mut can_find_owners = true;
-    let read_both = async |keys: &[&[u8]]| {
-        try_join(
+    let read_committed = async |keys: &[&[u8]]| match committed_client {
+        Some(client) => table.read_rows(client, keys).await,
+        None => Ok(vec![None; keys.len()]),
+    };
+    let read_all = async |keys: &[&[u8]]| {
+        try_join3(
             table.read_rows(old_client, keys),
+            read_committed(keys),
             table.read_rows(client, keys),
         )
         .await
     };
-    let mut batches = table.read_batches(|_| true, &read_both);
-    while let Some((keys, (old_rows, rows))) = batches.try_next().await? {
+    let mut batches = table.read_batches(|_| true, &read_all);
+    while let Some((keys, (old_rows, committed_rows, rows))) = batches.try_next().await? {
         let (mut owner_queries, mut claimants) = (Vec::new(), Vec::new());
-        for (((key, old_row), row), planned) in
-            keys.iter().zip(&old_rows).zip(&rows).zip(&mut planned_rows)
+        let states = old_rows.iter().zip(&committed_rows).zip(&rows);
+        for ((key, ((old_row, committed_row), row)), planned) in
+            keys.iter().zip(states).zip(&mut planned_rows)
         {
             let old_values = old_row.as_ref().map(|row| table.list_old_values(row));
             let images = (old_values.as_deref(), row.as_ref());
-            let verdict = decide_row(table, planned, images, commit_versions);
+            let verdict = decide_row(
+                table,
+                planned,
+                images,
+                committed_row.as_ref(),
+                commit_versions,
+            );
             if let Verdict::Revert { .. } = verdict {
                 *revert_bytes += key.len() + old_row.as_ref().map_or(0, measure_row);
                 let position = verdicts.len();
@@ -120,28 +133,39 @@ fn has_value(row: &Row, (name, value): (&str, ColumnValue<'_>)) -> bool {
     (row.columns.iter()).any(|column| column.0 == name && ColumnValue::Bytes(&column.1) == value)
 }
 
+/// Returns whether `row` has exactly `values`. `None` is an absent row.
+fn has_all_values(row: Option<&Row>, values: Option<&Values<'_>>) -> bool {
+    let (Some(row), Some(values)) = (row, values) else {
+        return row.is_none() && values.is_none();
+    };
+    let columns = row.columns.iter();
+    values.len() == columns.len()
+        && (columns.zip(values))
+            .all(|((name, value), other)| *name == other.0 && ColumnValue::Bytes(value) == other.1)
+}
+
+/// `committed_row` is the row after the commit, if `planned` needs a comparison with it.
 fn decide_row(
     table: &TablePlan,
     planned: &PlannedRow,
     (old_values, row): (Option<&Values<'_>>, Option<&Row>),
+    committed_row: Option<&Row>,
     commit_versions: &HashSet<Lsn>,
 ) -> Verdict {
-    let version = match (old_values, row) {
-        (None, None) => return Verdict::Unchanged,
-        (Some(values), Some(row))
-            if values.len() == row.columns.len()
-                && (values.iter().zip(&row.columns)).all(|(old, (name, value))| {
-                    *name == old.0 && ColumnValue::Bytes(value) == old.1
-                }) =>
-        {
-            return Verdict::Unchanged;
-        }
+    let version = match row {
+        _ if has_all_values(row, old_values) => return Verdict::Unchanged,
         _ if !planned.later_writes.is_empty() => return Verdict::Conflict(Reason::Written),
-        (_, Some(row)) if commit_versions.contains(&row.version) => row.version,
-        (_, Some(_)) => return Verdict::Conflict(Reason::Written),
+        Some(row) if commit_versions.contains(&row.version) => row.version,
+        Some(_) => return Verdict::Conflict(Reason::Written),
         _ if planned.min_version < table.expiry_lsn => return Verdict::Conflict(Reason::Expired),
-        (_, None) => 0,
+        None => 0,
     };
+    if planned.later_writes.needs_comparison() {
+        let committed_values = committed_row.map(|row| table.list_old_values(row));
+        if !has_all_values(row, committed_values.as_deref()) {
+            return Verdict::Conflict(Reason::Written);
+        }
+    }
     Verdict::Revert {
         version,
         had_row: old_values.is_some(),

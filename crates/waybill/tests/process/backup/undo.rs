@@ -20,7 +20,11 @@ struct Fixture {
 
 impl Fixture {
     fn start(arguments: &str) -> Self {
-        let (repository, primary) = (Repository::create(), Node::create_primary(arguments));
+        Self::start_with_repository(Repository::create(), arguments)
+    }
+
+    fn start_with_repository(repository: Repository, arguments: &str) -> Self {
+        let primary = Node::create_primary(arguments);
         repository.back_up(&primary, "");
         Self {
             repository,
@@ -67,7 +71,18 @@ fn list_lines(output: &Output) -> Vec<String> {
 
 #[test]
 fn untouched_rows_return_and_later_writes_are_listed_and_kept() {
-    let fixture = Fixture::start("--log-retention 0");
+    check_undo_beside_later_writes(Repository::create());
+}
+
+#[test]
+fn undo_reads_the_old_rows_and_the_later_commits_from_s3() {
+    if let Some(repository) = Repository::serve_over_s3() {
+        check_undo_beside_later_writes(repository);
+    }
+}
+
+fn check_undo_beside_later_writes(repository: Repository) {
+    let fixture = Fixture::start_with_repository(repository, "--log-retention 0");
     let puts = ["a1", "a2", "a3", "a4", "a5", "b"].map(|key| format!("PUT t {key} 2 n 800 s x"));
     let bad_lsn = fixture.commit(&[
         &format!("COMMIT - {}", puts.join(" ")),
@@ -224,6 +239,38 @@ fn commits_are_undone_newest_first_and_an_undo_is_undone_too() {
     fixture.commit(&[&format!("COMMIT undo-{later_lsn}-by-hand PUT t a 1 n 77")]);
     let output = fixture.undo(bad_lsn, "").expect_status(1);
     assert_eq!(list_lines(&output), ["a written"]);
+}
+
+#[test]
+fn write_with_the_id_of_an_undo_is_kept_unless_it_restores_the_values() {
+    let fixture = Fixture::start("");
+    let bad_lsn = fixture.commit(&[
+        "COMMIT - PUT t a 1 n 1 PUT t b 1 n 1 PUT t c 1 n 1 PUT t d 1 n 1 PUT t e 1 n 1 PUT t f 1 n 1 \
+         PUT t g 1 n 1",
+        "COMMIT - DELETE t a INCR t b n 1 DELETE t c INCR t d n 1 INCR t e n 1 DELETE t f INCR t g n 1",
+    ]);
+    let later_lsn = fixture
+        .commit(&["COMMIT - PUT t a 1 n 9 PUT t b 1 n 9 DELETE t c PUT t d 1 n 9 PUT t g 0"]);
+    let format_id = |digit: &str| format!("undo-{later_lsn}-{}@lsn{later_lsn}", digit.repeat(24));
+    let mut connection = fixture.primary.connect();
+    let import_id = connection.execute_for_number("IMPORT.BEGIN");
+    let part = format!("IMPORT.PART {import_id} 0 FILL t e 1 s x PUTIFABSENT t f 1 n 77");
+    assert_eq!(connection.execute(&part), "OK");
+    // Only `g` gets back the values that it had before the later commit, and had others meanwhile.
+    fixture.commit(&[
+        &format!(
+            "COMMIT {} PUT t a 1 n 77 DELETE t b DELETE t c INCR t d n 1 PUT t g 1 n 2",
+            format_id("0")
+        ),
+        &format!("COMMIT {} IMPORT {import_id} 1", format_id("1")),
+    ]);
+
+    let output = fixture.undo(bad_lsn, "--skip-conflicts").expect_status(0);
+
+    let expected_rows = "key,n,s\na,77,\nd,10,\ne,2,x\nf,77,\ng,1,\n";
+    assert_eq!(fixture.export("t"), expected_rows);
+    let expected_lines = ["a", "b", "c", "d", "e", "f"].map(|key| format!("{key} written"));
+    assert_eq!(list_lines(&output), expected_lines);
 }
 
 #[test]
