@@ -11,6 +11,7 @@ use waybill_wal::Lsn;
 
 use super::RepairError;
 use super::messages::{Part, PartHasher, Reply, Request, Row};
+use super::purge_filter::PurgeFilter;
 use super::strict_merger::StrictMerger;
 use crate::Catalog;
 use crate::commit_ids::{has_local_expiry, scan_common_rows};
@@ -26,6 +27,7 @@ pub(super) struct Comparison {
     /// The LSN of the compared state.
     lsn: Lsn,
     validator: Option<Arc<dyn ValueValidator>>,
+    filter: PurgeFilter,
     /// Their ranges descend, so that the corrections ascend.
     requests: Vec<Request>,
     pub corrected_row_count: u64,
@@ -37,6 +39,7 @@ impl Comparison {
         (table, ranges): (TableId, Vec<Range<Vec<u8>>>),
         lsn: Lsn,
         validator: Option<Arc<dyn ValueValidator>>,
+        filter: PurgeFilter,
     ) -> Self {
         let create_request = |Range { start, end }| Request {
             table,
@@ -48,6 +51,7 @@ impl Comparison {
             repair,
             lsn,
             validator,
+            filter,
             requests: ranges.into_iter().rev().map(create_request).collect(),
             corrected_row_count: 0,
         }
@@ -66,8 +70,9 @@ impl Comparison {
                 let requests = self.compare_parts(&request, &parts)?;
                 (parts[parts.len() - 1].end.clone(), requests)
             }
-            Reply::Rows { rows, end } if request.part_bytes.is_none() => {
+            Reply::Rows { mut rows, end } if request.part_bytes.is_none() => {
                 self.check_rows(&request, &rows, &end)?;
+                self.filter.filter_rows(&mut rows);
                 self.correct_rows(&request, rows, &end)?;
                 (end, Vec::new())
             }

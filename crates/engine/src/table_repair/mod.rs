@@ -10,6 +10,7 @@
 mod comparison;
 mod history;
 mod messages;
+mod purge_filter;
 mod source;
 mod strict_merger;
 
@@ -25,6 +26,7 @@ use self::comparison::Comparison;
 pub(crate) use self::history::RepairHistory;
 pub use self::history::RepairStatistics;
 use self::messages::{decode_message, encode_message};
+use self::purge_filter::PurgeFilter;
 pub use self::source::answer_repair_request;
 use crate::commit_ids::{create_id_validators, is_derived_table, list_common_ranges};
 use crate::replay::Replayer;
@@ -67,6 +69,7 @@ struct ReachedBoundary {
     boundary: Arc<Boundary>,
     position: LogPosition,
     catalog: Arc<Catalog>,
+    filter: PurgeFilter,
 }
 
 enum Phase {
@@ -120,6 +123,7 @@ impl Database {
                 boundary,
                 position,
                 catalog,
+                filter: PurgeFilter::new(replayer, request.table),
             });
             self.schedule_checkpoint();
         }
@@ -180,7 +184,13 @@ impl TableRepair {
             validators.extend(create_id_validators());
             let ranges = list_common_ranges(table, self.salvage.list_lost_ranges());
             let (lsn, validator) = (reached.position.lsn, validators.remove(&table));
-            let comparison = Comparison::new(repair, (table, ranges), lsn, validator);
+            let comparison = Comparison::new(
+                repair,
+                (table, ranges),
+                lsn,
+                validator,
+                reached.filter.clone(),
+            );
             self.phase = Phase::Comparing(reached.position, Box::new(comparison));
         }
         Ok(matches!(self.phase, Phase::Comparing(..)))

@@ -1,6 +1,7 @@
 //! The repair of table files from peers.
 
 mod cluster;
+mod purges;
 
 use std::path::PathBuf;
 
