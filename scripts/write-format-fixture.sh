@@ -93,7 +93,8 @@ done
     send_command IMPORT.PART "$import_id" 0 MERGE tracking T101 1 scan_count 5 \
         MERGE tracking expired 1 scan_count 6 PUTIFABSENT tracking T102 1 scan_count 7
     send_command COMMIT - IMPORT "$import_id" 1
-    send_command IMPORT.PART "$(send_command IMPORT.BEGIN)" 0 \
+    open_import_id=$(send_command IMPORT.BEGIN)
+    send_command IMPORT.PART "$open_import_id" 0 \
         PUT tracking T100 1 scan_count 99 PUT labels L9a 1 image "$large_value"
     send_command DB.CHECKPOINT
 
@@ -176,6 +177,38 @@ mkdir secrets
 } >/dev/null
 
 "$waybill" backup --address "$address" --repository backup
+
+{
+    # The commit of this guarded import logs the newer row R2 above the imported one.
+    send_command TABLE.CREATE recipients name TEXT phone TEXT
+    send_command INDEX.CREATE - recipients by_name 1 name
+    until (($(send_command INDEX.LIST | grep -cx ready) == 4)); do sleep 0.05; done
+    lsn=$(send_command COMMIT - PUT recipients R1 2 name first phone dropped-phone PUT recipients R2 1 name second \
+        PUT recipients erased/1 1 name erased-name)
+    import_id=$(send_command IMPORT.BEGIN)
+    send_command IMPORT.PART "$import_id" 0 CHECK recipients R3 0 PUT recipients R3 1 name checked \
+        KEEPNEWER recipients R2 "$lsn" PUT recipients R2 1 name imported
+    send_command COMMIT - UPDATE recipients R2 1 name newer
+    send_command COMMIT - IMPORT "$import_id" 1
+    send_command DB.CHECKPOINT
+
+    # The snapshot keeps this purge, with its prefix and dropped column, pending in the primary's checkpoint.
+    send_command SNAPSHOT.OPEN
+    send_command COMMIT - DELETERANGE recipients erased/ erased0
+    send_command TABLE.DROPCOLUMN - recipients phone
+    # A purge waits for the imports that are older than a dropped column, so a newer one stays open.
+    send_command IMPORT.ABORT "$open_import_id"
+    send_command IMPORT.PART "$(send_command IMPORT.BEGIN)" 0 PUT labels L9a 1 image "$large_value"
+    send_command TABLE.PURGE recipients PREFIX erased/
+    send_command DB.CHECKPOINT
+    lsn=$(send_command TABLE.PURGE recipients PREFIX R)
+    for follower in "$follower_address" "$third_address"; do
+        address=$follower send_command READ MINLSN "$lsn" GET recipients R1
+    done
+} >/dev/null
+
+"$waybill" backup --address "$address" --repository backup
+send_command PURGE.STATUS
 send_command DB.DIGEST
 # SIGKILL prevents a checkpoint at shutdown.
 # shellcheck disable=SC2046

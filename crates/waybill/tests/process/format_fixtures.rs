@@ -24,6 +24,10 @@ const FORMAT_5_ADDRESSES: [&str; 3] = ["127.0.2.2:7790", "127.0.2.2:7791", "127.
 /// Continues the history of version 5, and has the secrets of its users in `secrets`.
 const USERS_VERSION: &str = "5-users";
 const USERS_DIGEST: &str = "68e5da1ed508a57f1e14a58f9e578176";
+/// Continues the history with users. Its purges at `PURGE_LSNS` are unfinished on all nodes.
+const PURGES_VERSION: &str = "5-purges";
+const PURGES_DIGEST: &str = "22498798eb11d5870458c4a715bd30ac";
+const PURGE_LSNS: [u64; 2] = [66_727, 66_729];
 
 /// Returns a directory that holds `data` and `backup`, from version 2 on `follower`, and from 5 on `third`.
 fn extract_archive(version: impl Display) -> TempDir {
@@ -254,16 +258,17 @@ fn assert_final_state_of_format_5(node: &Node) {
     }
 }
 
-fn assert_three_voters_resume(version: &str, assert_final_state: fn(&Node)) {
+fn assert_three_voters_resume(
+    version: &str,
+    arguments: &str,
+    assert_final_state: fn(&Node),
+) -> [Node; 3] {
+    let arguments = format!("--trust-copied-directory {arguments}");
     let _listeners = FORMAT_5_ADDRESSES.map(TcpListener::bind);
-    let mut nodes = ["data", "follower", "third"].map(|name| {
-        Node::new(
-            extract_data_directory(version, name),
-            "--trust-copied-directory",
-        )
-    });
+    let mut nodes = ["data", "follower", "third"]
+        .map(|name| Node::new(extract_data_directory(version, name), &arguments));
     nodes[0].spawn();
-    let arguments = format!("--trust-copied-directory --follow {}", nodes[0].address);
+    let arguments = format!("{arguments} --follow {}", nodes[0].address);
     for node in &mut nodes[1..] {
         node.arguments.clone_from(&arguments);
         node.spawn();
@@ -284,11 +289,12 @@ fn assert_three_voters_resume(version: &str, assert_final_state: fn(&Node)) {
         });
         assert_eq!(node.connect().get_info_number("reseed_count"), 0);
     }
+    nodes
 }
 
 #[test]
 fn three_voters_of_format_5_elect_a_primary_without_a_seed() {
-    assert_three_voters_resume("5", assert_final_state_of_format_5);
+    assert_three_voters_resume("5", "", assert_final_state_of_format_5);
 }
 
 #[test]
@@ -348,6 +354,47 @@ fn assert_final_state_with_users(node: &Node) {
 
 #[test]
 fn users_and_fill_operands_of_format_5_survive_a_restart_and_a_restore() {
-    assert_three_voters_resume(USERS_VERSION, assert_final_state_with_users);
+    assert_three_voters_resume(USERS_VERSION, "", assert_final_state_with_users);
     assert_final_state_with_users(&restore_backup(USERS_VERSION, ""));
+}
+
+fn assert_final_state_with_purges(node: &Node) {
+    let mut connection = node.connect();
+    assert_contains(&connection.get_digest(), PURGES_DIGEST);
+    let rows = connection.execute("READ SCAN recipients LIMIT 10");
+    let names = Vec::from_iter(
+        rows.split("[name ")
+            .skip(1)
+            .filter_map(|it| it.split(']').next()),
+    );
+    assert_eq!(names, ["first", "newer", "checked"]);
+    let expected_status = format!("purged_lsn {} ", PURGE_LSNS[0] - 1);
+    assert_contains(&connection.execute("PURGE.STATUS"), &expected_status);
+}
+
+fn has_purged_value(node: &Node) -> bool {
+    let paths = node.disk.list_files("store", "sst");
+    let mut files = paths.iter().filter_map(|path| fs::read(path).ok());
+    files.any(|bytes| {
+        (["dropped-phone", "erased-name"].iter())
+            .any(|value| memchr::memmem::find(&bytes, value.as_bytes()).is_some())
+    })
+}
+
+#[test]
+fn pending_purges_and_a_guarded_import_of_format_5_survive_a_restart_and_a_restore() {
+    assert_final_state_with_purges(&restore_backup(PURGES_VERSION, ""));
+    let unstarted = Node::new(extract_data_directory(PURGES_VERSION, "follower"), "");
+    assert!(has_purged_value(&unstarted));
+
+    let nodes = assert_three_voters_resume(PURGES_VERSION, "--commit-id-retention 1s", |node| {
+        assert_contains(&node.connect().get_digest(), PURGES_DIGEST);
+    });
+    let arguments = format!(
+        "purge --lsn {} --address {}",
+        PURGE_LSNS[1], nodes[0].address
+    );
+    let output = run_command(&mut build_command(&arguments)).expect_status(0);
+    assert_contains(&output.stdout, "3 nodes have finished");
+    assert!(!nodes.iter().any(has_purged_value));
 }
