@@ -143,6 +143,65 @@ fn backup_takes_the_role_of_a_container_or_of_a_named_instance_endpoint() {
 }
 
 #[test]
+fn continuous_backup_exchanges_its_web_identity_again_before_the_keys_expire() {
+    let Some((repository, filter)) = Repository::serve_through_filter() else {
+        return;
+    };
+    // The keys are expired on arrival, so each request to S3 needs an exchange.
+    filter.set_rule(|request| {
+        let (_, parameters) = request.split_once("WebIdentityToken=")?;
+        let identity = parameters.split([' ', '&']).next()?;
+        let body = format!(
+            "<AssumeRoleWithWebIdentityResponse><AssumeRoleWithWebIdentityResult><Credentials>\
+             <AccessKeyId>test-key</AccessKeyId><SecretAccessKey>test-secret</SecretAccessKey>\
+             <SessionToken>session-of-{identity}</SessionToken>\
+             <Expiration>2000-01-01T00:00:00Z</Expiration>\
+             </Credentials></AssumeRoleWithWebIdentityResult></AssumeRoleWithWebIdentityResponse>"
+        );
+        Some(match identity {
+            "revoked" => format_s3_error(403, "AccessDenied")?,
+            _ => (200, body),
+        })
+    });
+    let (primary, secrets) = (Node::create_primary(""), Secrets::generate());
+    let write_identity = |identity: &str| {
+        fs::rename(
+            secrets.write_file("new", identity),
+            secrets.get_path("identity"),
+        )
+        .unwrap();
+    };
+    write_identity("first");
+    let mut command = build_command_without_keys(
+        &repository,
+        &format!("backup --continuous --address {}", primary.address),
+    );
+    command.stderr(Stdio::null()).envs([
+        ("AWS_WEB_IDENTITY_TOKEN_FILE", secrets.get_path("identity")),
+        ("AWS_ROLE_ARN", "ledger-role".to_owned()),
+        ("AWS_ENDPOINT_URL_STS", filter.serve_tls(&secrets)),
+        ("SSL_CERT_FILE", secrets.get_path("ca.pem")),
+        // Even a wrong choice of the source stays on loopback.
+        ("AWS_METADATA_ENDPOINT", format!("{}/absent", filter.url)),
+    ]);
+    let archiver = BackgroundProcess(command.spawn().unwrap());
+
+    for identity in ["first", "second"] {
+        write_identity(identity);
+        repository.wait_for_lsn(primary.connect().put_rows(identity, 1));
+        let requests = filter.take_requests().concat();
+        assert_contains(&requests, "RoleArn=ledger-role");
+        assert_contains(
+            &requests,
+            &format!("x-amz-security-token: session-of-{identity}"),
+        );
+    }
+    write_identity("revoked");
+    primary.connect().put_rows("revoked", 1);
+    assert_eq!(archiver.wait_for_exit(), Some(1));
+}
+
+#[test]
 fn backups_need_no_permission_to_delete_also_after_damage() {
     let Some((repository, filter)) = Repository::serve_through_filter() else {
         return;

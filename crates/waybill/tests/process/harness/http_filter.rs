@@ -4,7 +4,11 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 
-use super::generate_listen_address;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ServerConfig, ServerConnection, StreamOwned};
+
+use super::{Secrets, generate_listen_address};
 
 /// Takes the request line and the headers, and returns a status and a body to answer with. It may block.
 type Rule = Arc<dyn Fn(&str) -> Option<(u16, String)> + Send + Sync>;
@@ -29,10 +33,35 @@ impl HttpFilter {
         std::thread::spawn(move || {
             for stream in listener.incoming().flatten() {
                 let (server, address) = (server.clone(), target_address.clone());
-                std::thread::spawn(move || server.serve_request(&stream, &address));
+                std::thread::spawn(move || server.serve_request(stream, &address));
             }
         });
         filter
+    }
+
+    /// Returns an HTTPS URL of this filter, with a certificate from `secrets`. The rule must answer its requests.
+    pub fn serve_tls(&self, secrets: &Secrets) -> String {
+        let listener = TcpListener::bind(generate_listen_address()).unwrap();
+        let address = listener.local_addr().unwrap();
+        secrets.issue_tls_options(&address.ip().to_string());
+        let get_path = |extension| secrets.get_path(&format!("{}.{extension}", address.ip()));
+        let certificate = CertificateDer::from_pem_file(get_path("pem")).unwrap();
+        let key = PrivateKeyDer::from_pem_file(get_path("key")).unwrap();
+        #[allow(deprecated, reason = "the nodes use ring too")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let builder = ServerConfig::builder_with_provider(provider);
+        let builder = builder.with_safe_default_protocol_versions().unwrap();
+        let builder = builder.with_no_client_auth();
+        let config = Arc::new(builder.with_single_cert(vec![certificate], key).unwrap());
+        let server = self.clone();
+        std::thread::spawn(move || {
+            for stream in listener.incoming().flatten() {
+                let connection = ServerConnection::new(config.clone()).unwrap();
+                let (server, stream) = (server.clone(), StreamOwned::new(connection, stream));
+                std::thread::spawn(move || server.serve_request(stream, ""));
+            }
+        });
+        format!("https://{address}")
     }
 
     pub fn set_rule(&self, rule: impl Fn(&str) -> Option<(u16, String)> + Send + Sync + 'static) {
@@ -44,8 +73,8 @@ impl HttpFilter {
         std::mem::take(&mut self.requests.lock().unwrap())
     }
 
-    fn serve_request(&self, mut stream: &TcpStream, target_address: &str) -> io::Result<()> {
-        let (mut reader, mut head) = (BufReader::new(stream), String::new());
+    fn serve_request(&self, mut stream: impl Read + Write, target_address: &str) -> io::Result<()> {
+        let (mut reader, mut head) = (BufReader::new(&mut stream), String::new());
         while !head.ends_with("\r\n\r\n") {
             if reader.read_line(&mut head)? == 0 {
                 return Ok(());
