@@ -5,7 +5,8 @@ use std::time::Duration;
 use waybill_client::{Client, ClientOptions};
 use waybill_faultfs::generate_filler;
 
-use crate::harness::{Connection, Node, assert_contains, wait_until};
+use crate::failover::{start_cluster, wait_for_primary};
+use crate::harness::{Connection, Node, assert_contains, run_with_load, wait_until};
 
 const ROW_COUNT: usize = 3000;
 
@@ -98,6 +99,48 @@ fn keeps_every_row_whose_time_is_corrected_during_the_expiry() {
         &client.execute("READ FIND t COUNT"),
         &format!("[null {}]", corrected_count + 1),
     );
+}
+
+#[test]
+fn backfilled_rows_expire_under_load_and_across_a_failover() {
+    const SHIPMENT_COUNT: usize = 60_000;
+    const REQUEST: &str = "TABLE.EXPIRE id shipments COLUMN day BEFORE 9";
+    let mut nodes = start_cluster::<3>(1, "--memory-limit 512MiB");
+    let mut client = nodes[0].connect();
+    client.execute_for_number("TABLE.CREATE shipments day INT is_paid INT");
+    let format_operations = |format_operation: fn(usize) -> String| {
+        String::from_iter((0..SHIPMENT_COUNT).map(format_operation))
+    };
+    let puts = format_operations(|index| format!(" PUT shipments {index} 1 day {}", index % 10));
+    client.execute_for_number(&format!("COMMIT -{puts}"));
+    let import_id = client.execute_for_number("IMPORT.BEGIN");
+    let merges = format_operations(|index| format!(" MERGE shipments {index} 1 is_paid 1"));
+    assert_eq!(
+        client.execute(&format!("IMPORT.PART {import_id} 0{merges}")),
+        "OK"
+    );
+    client.execute_for_number(&format!("COMMIT - IMPORT {import_id} 1"));
+
+    let addresses = Vec::from_iter(nodes.iter().map(|node| node.address.clone()));
+    run_with_load(addresses, |_| {
+        let mut reader = nodes[0].connect();
+        client.send(&[REQUEST]);
+        wait_until("the first rows have expired", || {
+            reader.execute("READ GET shipments 0").ends_with("[null]]")
+        });
+        nodes[0].kill();
+        let mut client = wait_for_primary(&nodes[1..]).connect();
+        let reply = client.execute(REQUEST);
+        assert_eq!(parse_reply(&reply).1, "null");
+        assert_eq!(client.execute(REQUEST), reply);
+    });
+
+    let expected = format!("[[null 0] [null {}]]]", SHIPMENT_COUNT / 10);
+    for node in &nodes[1..] {
+        let request = "READ LATEST FIND shipments WHERE day LT 9 COUNT FIND shipments WHERE is_paid EQ 1 COUNT";
+        let counts = node.connect().execute(request);
+        assert!(counts.ends_with(&expected), "{counts}");
+    }
 }
 
 #[test]
