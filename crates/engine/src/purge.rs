@@ -36,6 +36,14 @@ pub(crate) struct Purges {
     requested_lsn: Lsn,
 }
 
+/// What the last command of a pending purge waits for.
+#[derive(Clone, Copy)]
+struct Precondition {
+    name: &'static str,
+    /// The commands through this LSN do not wait for it.
+    served_lsn: Lsn,
+}
+
 const CHECKPOINT_WAIT: &str = "checkpoint";
 
 fn create_row_filter(purge: &PendingPurge) -> Option<RowFilter> {
@@ -73,13 +81,14 @@ impl Database {
             }
             let expiry_lsn = state.commit_ids.expiry_lsn;
             let wait = self.find_precondition(pending, &state.catalog, expiry_lsn)?;
-            // Only the later commands of an index may need another sweep.
-            let served_lsn = wait.map_or(pending.last_lsn, |_| pending.swept_lsn);
-            if let Some(wait) = wait.filter(|_| served_lsn < pending.first_lsn) {
-                waits.push((pending.first_lsn, wait));
+            let served_lsn = wait.map_or(pending.last_lsn, |wait| wait.served_lsn);
+            let is_blocking = |wait: &Precondition| wait.served_lsn < pending.first_lsn;
+            if let Some(wait) = wait.filter(is_blocking) {
+                waits.push((pending.first_lsn, wait.name));
                 let (view, expiry_lsn) = (self.get_view(), self.commit_ids.get_expiry_lsn());
                 if purges.requested_lsn <= state.commit_lsn
-                    && (self.find_precondition(pending, view.get_schema(), expiry_lsn)?).is_none()
+                    && !(self.find_precondition(pending, view.get_schema(), expiry_lsn)?)
+                        .is_some_and(|it| is_blocking(&it))
                 {
                     purges.requested_lsn = view.get_lsn().max(state.commit_lsn + 1);
                     self.schedule_paced_checkpoint();
@@ -123,12 +132,15 @@ impl Database {
         purge: &PendingPurge,
         catalog: &Catalog,
         expiry_lsn: Lsn,
-    ) -> Result<Option<&'static str>, StorageError> {
+    ) -> Result<Option<Precondition>, StorageError> {
         if let Some((_, index)) = catalog.get_index(purge.table_id) {
             let is_unswept = index.is_maintained() && index.status.accuracy == Accuracy::Unpurged;
-            return Ok(is_unswept.then_some("sweep"));
+            return Ok(is_unswept.then_some(Precondition {
+                name: "sweep",
+                served_lsn: purge.swept_lsn,
+            }));
         }
-        let (view, mut has_values) = (self.get_view(), false);
+        let (view, mut first_version) = (self.get_view(), None);
         if purge.table_id == RETURN_TABLE && view.has_table(RETURN_TABLE) {
             let [lower, upper] = [expiry_lsn, purge.last_lsn].map(Lsn::to_be_bytes);
             let scan = ScanOptions {
@@ -137,12 +149,20 @@ impl Database {
                 limit: 1,
                 ..ScanOptions::ALL
             };
-            let result = view.scan(RETURN_TABLE, scan, IoMode::Blocking, |_, _, _| {
-                has_values = true;
+            let result = view.scan(RETURN_TABLE, scan, IoMode::Blocking, |_, version, _| {
+                first_version = Some(version);
                 ControlFlow::Break(())
             });
             result.map_err(ReadError::into_storage_error)?;
         }
-        Ok(has_values.then_some("commit_ids"))
+        let awaited_lsn = purge.get_awaited_lsn();
+        Ok(first_version.map(|version| Precondition {
+            name: "commit_ids",
+            served_lsn: if version > awaited_lsn {
+                awaited_lsn
+            } else {
+                0
+            },
+        }))
     }
 }

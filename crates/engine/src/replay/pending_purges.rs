@@ -28,6 +28,7 @@ pub struct PendingPurge {
     #[prost(uint32, repeated, tag = "5")]
     pub dropped_column_ids: Vec<u32>,
     /// For an index: the last command before the start of the running sweep, and of the last complete one.
+    /// For the returned values, the former is [`Self::get_awaited_lsn`].
     #[prost(uint64, tag = "6")]
     pub sweeping_lsn: Lsn,
     #[prost(uint64, tag = "7")]
@@ -35,6 +36,15 @@ pub struct PendingPurge {
 }
 
 impl PendingPurge {
+    /// For the returned values: the last command of the batch that ends once their ids have expired.
+    /// Later commands form the next batch, so they neither postpone it nor each cause a rewrite.
+    pub fn get_awaited_lsn(&self) -> Lsn {
+        match self.sweeping_lsn >= self.first_lsn {
+            true => self.sweeping_lsn,
+            false => self.last_lsn,
+        }
+    }
+
     fn covers_keys_of(&self, other: &Self) -> bool {
         self.table_id == other.table_id && other.prefix.starts_with(&self.prefix)
     }
@@ -76,6 +86,9 @@ impl PendingPurges {
         purge.first_lsn = (covered.iter().map(|it| it.first_lsn)).fold(purge.first_lsn, Lsn::min);
         if let [earlier] = &covered[..] {
             (purge.sweeping_lsn, purge.swept_lsn) = (earlier.sweeping_lsn, earlier.swept_lsn);
+            if purge.table_id == RETURN_TABLE {
+                purge.sweeping_lsn = earlier.get_awaited_lsn();
+            }
         }
         self.0.push(purge);
     }

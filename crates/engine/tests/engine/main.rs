@@ -17,6 +17,7 @@ mod log_retention;
 mod memory;
 mod operations;
 mod patches;
+mod purges;
 mod reconciliation;
 mod recovery;
 mod replies;
