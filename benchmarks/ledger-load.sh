@@ -4,7 +4,7 @@
 #
 # usage: ledger-load.sh [BENCH_OPTION ...]
 #   WAYBILL         the server binary (default: target/release/waybill)
-#   VERDICT         if set, prints only this label and the verdict, whose figures measure-costs.py defines
+#   VERDICT         if set, prints only this label, the verdict (see measure-costs.py) and the nodes' first warnings
 #   STAGES          with VERDICT, also prints where typical and slow commits have spent their time
 #   LAYOUT          gives the settings below their defaults for 32 CPUs:
 #                   one-machine: the primary and four followers share the disk of /var/tmp
@@ -108,6 +108,8 @@ WAYBILL_ADDRESS=127.0.0.1:$base_port NODE_PIDS=${pids[*]} NODE_ADDRESSES=${addre
     WAYBILL=$waybill PRIMARY_DIRECTORY=$directory \
     taskset -c "${cpu_lists[follower_count + 1]:-$all_cpus}" "${generator[@]}" "$@" \
     2> >(watch_generator) || status=$?
+# These lines name the cause of an election.
+grep -hE 'WARN|ERROR' "$log_directory"/*.log | sort | head -n 5 || true
 [[ ! -v VERDICT ]] || exit "$status"
 
 for index in "${!pids[@]}"; do
@@ -120,5 +122,4 @@ for index in "${!pids[@]}"; do
         "$(awk '/VmHWM/ { printf "%d MiB", $2 / 1024 }' "$process/status")" \
         "$(awk '/^write_bytes/ { printf "%d MB", $2 / 1e6 }' "$process/io")"
 done
-grep -hE 'WARN|ERROR' "$log_directory"/*.log | head -n 5 || true
 exit "$status"

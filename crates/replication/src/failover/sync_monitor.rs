@@ -12,7 +12,8 @@ const MIN_SLOW_SYNC_COUNT: usize = 3;
 const HANG_TIMEOUT_FACTOR: u32 = 4;
 
 /// An import slows the syncs of a healthy disk for seconds, and a resignation aborts it. So during one,
-/// and for this many election timeouts after it, the disk must have been slow for as long.
+/// and for this many election timeouts after it, the disk must have been slow for as long. After the
+/// import, one sync of two election timeouts suffices too.
 const IMPORT_TIMEOUT_FACTOR: u32 = 8;
 
 /// A sync is slow if it takes a heartbeat interval during which the process has run.
@@ -86,7 +87,8 @@ impl SyncMonitor {
         let (sync_time, timeout) = (self.get_sync_time(), self.timings.election_timeout);
         let is_recent = |time: Duration| self.observed_at < time + IMPORT_TIMEOUT_FACTOR * timeout;
         if self.import_seen_at.is_some_and(is_recent) && self.slow_since.is_none_or(is_recent) {
-            return false;
+            let is_import_open = self.import_seen_at == Some(self.observed_at);
+            return !is_import_open && sync_time >= 2 * timeout;
         }
         sync_time >= self.timings.heartbeat_interval
             && (self.excess_time + sync_time >= 2 * timeout
@@ -157,6 +159,23 @@ mod tests {
         assert_eq!(find_detection_time_ms(&[90, 5, 5]), Some(1050));
         assert_eq!(find_detection_time_ms(&[1000]), Some(1500));
         assert_eq!(find_detection_time_ms(&[9000]), Some(1500));
+    }
+
+    #[test]
+    fn detects_a_hang_as_soon_as_no_import_is_open() {
+        for (import_end_ms, expected_ms) in [(100, 2500), (3200, 3200)] {
+            let mut monitor = SyncMonitor::new(ReplicationTimings::default());
+            // The sync that starts at 1,000 ms never ends.
+            let detection_time_ms = (0..60_000).find(|&now_ms| {
+                let (now, durable_lsn) = (Duration::from_millis(now_ms), now_ms.min(1000));
+                monitor.record_positions(now, durable_lsn + 1, durable_lsn);
+                if now_ms < import_end_ms {
+                    monitor.record_open_import(now);
+                }
+                monitor.is_slow()
+            });
+            assert_eq!(detection_time_ms, Some(expected_ms), "{import_end_ms}");
+        }
     }
 
     #[test]
