@@ -205,8 +205,8 @@ impl NodeDriver {
         self.calls.len() < initial_count
     }
 
-    /// Accepts connections, and polls the sender of each that `is_selected`. Returns whether any is
-    /// still open. The output of a poll is sent by the next call, so a crash in that poll loses it.
+    /// Accepts connections, and polls the sender of each that `is_selected`. Returns whether there
+    /// was any. The output of a poll is sent by the next call, so a crash in that poll loses it.
     pub fn run_senders(
         &mut self,
         environment: &mut Environment<'_>,
@@ -216,6 +216,7 @@ impl NodeDriver {
         while let Some(socket) = environment.network.accept(self.index) {
             (self.senders).push((Sender::new(self.node.clone(), now), socket));
         }
+        let has_senders = !self.senders.is_empty();
         self.senders.retain_mut(|(sender, socket)| {
             if !is_selected(socket, environment.random) {
                 return true;
@@ -233,7 +234,7 @@ impl NodeDriver {
             }
             step != SenderStep::Close
         });
-        !self.senders.is_empty()
+        has_senders
     }
 
     /// Sends the output of each sender whose connection `is_selected`.
