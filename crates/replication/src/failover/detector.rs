@@ -108,7 +108,8 @@ impl FailureDetector {
             return None;
         }
         self.is_surveying = false;
-        let has_starting_primary = !own.is_resuming
+        // Only the last primary can win such an election, whatever an old directory beside it reports.
+        let has_starting_primary = !(own.is_resuming || has_led_last_term(&own))
             && (node.get_membership()).is_some_and(|logged| needs_last_primary(&logged.membership))
             && (survey.get_answers().iter())
                 .any(|state| state.is_resuming && has_led_last_term(state));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use waybill_replication::protocol::{Action, Ballot};
 use waybill_replication::{AdminCommand, Role, State, WaitReason};
 
 use crate::cluster::{Cluster, PRIMARY};
@@ -82,4 +83,33 @@ fn waiting_copy_that_knows_no_voter_rejoins_once_a_follower_answers() {
         cluster.machines[index].is_listening = true;
     }
     assert_copy_steps_down_and_rejoins(&mut cluster, voters);
+}
+
+#[test]
+fn last_primary_that_has_voted_accepts_a_declaration_beside_an_old_copy() {
+    let (mut cluster, promoted, candidate) = (create_cluster(2, 0), 1, 2);
+    let copy = cluster.machines[PRIMARY].disk.copy_disk();
+    cluster.run_admin_command(promoted, PROMOTE).unwrap();
+    cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, promoted));
+    let lost_id = cluster.get_status(PRIMARY).node_id;
+    cluster.restart_node(PRIMARY, Some(copy));
+    cluster.restart_node(promoted, None);
+    cluster.run_for(Duration::from_secs(1));
+    let state = cluster.describe_member(candidate);
+    let ballot = Ballot {
+        term: state.term + 1,
+        candidate: state.peer.clone(),
+        process_id: state.process_id,
+        log: cluster.describe_member(promoted).log.unwrap(),
+        members: state.members,
+        forced_process_ids: Vec::new(),
+    };
+    let answer = cluster.call_node(promoted, state.peer, Action::Vote(ballot));
+    assert!(answer.vote.is_some() && !answer.is_resuming);
+    cluster.run_for(Duration::from_secs(5));
+
+    let command = AdminCommand::RemoveLostNode(lost_id.to_string());
+    cluster.run_admin_command(promoted, command).unwrap();
+
+    wait_for_rejoin(&mut cluster, PRIMARY);
 }
