@@ -19,6 +19,10 @@ an election waits with `forked_history`, also after k has risen to 1, or the hea
 **Fix.** The node that has led the last epoch reports only the frames before that LSN as committed, until it serves or logs another frame. A later term then replaces the others, after they are saved in `diverged/`.
 That is safe, because a power loss could have removed them anyway. For the same reason no rule of [the model](failover-model.md) changes. A follower's recovered frames still count: its primary has acknowledged them.
 
+**Can a served frame count as unexposed again after a restart?** Only if the node has served with its log still ending at that frame. A primary serves only after its next epoch frame, which clears the field. That leaves
+`--allow-stale-reads`, `--trust-copied-directory`, the wait `lsn_limit` (after which no term starts), and a clone that streams from a node which has the same frame (`clone_without_a_primary_serves_no_unwitnessed_frame` shows that it needs one).
+Even then no election loses the frame, because logs are ranked and fetched by their end, which the field does not change. Only after a false `--lost` for this node, or a second old disk, does it save the frame and rejoin where it would have halted.
+
 The first version asked for `led_term`, which a clone forgets with its node id. The stored LSN of the election outlasts that.
 
 **Tests.** `snapshot_saves_the_unwitnessed_frame_that_its_original_has_lost_and_rejoins` and `clone_with_an_unwitnessed_frame_that_its_original_has_lost_halts_no_node` both failed before.
