@@ -5,6 +5,7 @@
 Can the default cluster take 150,000 commits/s and 150,000 reads/s for an hour, with data of ten times a node's memory, expiry, and the loss of the primary?
 One machine cannot answer it: five nodes need 100 GB of disk, and share that disk's bandwidth and its cold reads. Five machines for the nodes and two for the generators are the fewest that can.
 The second series asks whether smaller filters of commit ids, admission under overload and a denser row cache end the overloads of the first, with all defaults. One machine showed that only at a third of the size.
+The third series asks what binds in an overloaded primary with an idle core. Only these machines have shown that state, so it is profiled there.
 Short runs come first, to find what binds, because a run with a growing backlog measures only that backlog.
 
 ## The second series
