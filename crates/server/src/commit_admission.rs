@@ -23,7 +23,6 @@ pub type CommitPermit = OwnedSemaphorePermit;
 
 pub struct CommitAdmission {
     permits: Arc<Semaphore>,
-    thread_permits: [[Arc<Semaphore>; 8]; 3],
     pub waiters: WaiterCount,
     has_queued: AtomicBool,
 }
@@ -32,35 +31,24 @@ impl Default for CommitAdmission {
     fn default() -> Self {
         Self {
             permits: Semaphore::new(PERMIT_COUNT).into(),
-            thread_permits: [32, 128, 100_000].map(|count| std::array::from_fn(|_| Semaphore::new(count).into())),
             waiters: WaiterCount::default(),
             has_queued: false.into(),
         }
     }
 }
 
-/// Temporary switches, which `/tmp/waybill-switches` sets.
-pub static SWITCHES: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
-
 impl CommitAdmission {
-    fn get_permits(&self) -> &Arc<Semaphore> {
-        match SWITCHES.load(Relaxed) & 3 {
-            0 => &self.permits,
-            mode => &self.thread_permits[mode - 1][crate::io_threads::with_current_thread(|thread| thread.index) % 8],
-        }
-    }
-
     /// Returns whether a connection needs a permit to begin a batch. It has `input_bytes` of unexecuted
     /// requests, and `write_count` pending writes.
     #[inline]
     pub fn requires_permit(&self, input_bytes: usize, write_count: usize) -> bool {
         (input_bytes > MAX_EXEMPT_INPUT_BYTES || write_count > MAX_EXEMPT_WRITE_COUNT)
-            && self.get_permits().available_permits() == 0
+            && self.permits.available_permits() == 0
     }
 
     /// Returns `None` if others wait for a permit, or hold all.
     pub fn try_acquire_permit(&self) -> Option<CommitPermit> {
-        self.get_permits().clone().try_acquire_owned().ok()
+        self.permits.clone().try_acquire_owned().ok()
     }
 
     /// Returns whether a connection has waited for a permit since the last call.
@@ -71,7 +59,7 @@ impl CommitAdmission {
     /// The callers continue in the order of their calls.
     pub async fn acquire_permit(&self) -> CommitPermit {
         self.has_queued.store(true, Relaxed);
-        let permit = self.get_permits().clone().acquire_owned();
+        let permit = self.permits.clone().acquire_owned();
         (self.waiters.count_wait(permit).await).expect("the semaphore is never closed")
     }
 }

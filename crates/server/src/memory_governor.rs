@@ -73,10 +73,6 @@ impl Governor {
     /// Returns the time until the next step.
     fn run_step(&mut self, database: Option<&Database>) -> Duration {
         let (plan, now) = (self.plan, Instant::now());
-        if let Some(value) = std::fs::read_to_string("/tmp/waybill-switches").ok().and_then(|text| text.parse().ok()) {
-            crate::commit_admission::SWITCHES.store(value, std::sync::atomic::Ordering::Relaxed);
-        }
-        let switches = crate::commit_admission::SWITCHES.load(std::sync::atomic::Ordering::Relaxed);
         let high_bytes = plan.get_high_watermark_bytes();
         if now - self.shortage_time >= SHORTAGE_INTERVAL {
             self.shortage_time = now;
@@ -93,7 +89,7 @@ impl Governor {
         self.step_time = now;
 
         let resident_bytes = self.measure_resident_bytes().unwrap_or(0);
-        let release_interval = match plan.is_large() || switches & 4 != 0 {
+        let release_interval = match plan.is_large() {
             true => HEAP_RELEASE_INTERVAL,
             false => SMALL_LIMIT_HEAP_RELEASE_INTERVAL,
         };
