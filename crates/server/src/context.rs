@@ -104,7 +104,7 @@ impl ServerContext {
         let budget = MemoryBudget::new(budget_bytes);
         Self {
             cold_reader: ColdReader::start(options.get_io_thread_count()),
-            commit_admission: CommitAdmission::default(),
+            commit_admission: CommitAdmission::new(options.get_io_thread_count()),
             read_shedding: ReadShedding::default(),
             fair_shares: FairShares::new(options.get_io_thread_count()),
             read_admission: ReadAdmission::new(),
