@@ -116,6 +116,3 @@ pub fn convert_storage_error(error: &StorageError) -> Error {
     };
     Error::new(code, error)
 }
-
-/// Temporary switches, which `/tmp/waybill-switches` sets.
-pub static SWITCHES: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);

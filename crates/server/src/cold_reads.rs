@@ -72,7 +72,7 @@ impl ColdReader {
             (self.operation_permits.acquire().await).expect("the semaphore is never closed");
         let (sender, receiver) = oneshot::channel();
         let get_load =
-            |ring: &&Arc<ReadRing>| ring.get_request_count().max(PREFERRED_REQUEST_COUNT << (waybill_engine::SWITCHES.load(std::sync::atomic::Ordering::Relaxed) >> 2 & 2));
+            |ring: &&Arc<ReadRing>| ring.get_request_count().max(PREFERRED_REQUEST_COUNT);
         let ring = self.rings.iter().min_by_key(get_load);
         let repetition = Repetition {
             state_and_sender: Some((state, sender)),

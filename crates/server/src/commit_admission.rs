@@ -39,7 +39,7 @@ impl CommitAdmission {
         let permit_count = (PERMIT_COUNT / io_thread_count).max(MIN_THREAD_PERMIT_COUNT);
         let create_semaphore = |_| Semaphore::new(permit_count).into();
         Self {
-            permits: (0..8).map(create_semaphore).chain([32; 8].into_iter().chain([512]).map(|count| Semaphore::new(count).into())).collect(),
+            permits: (0..io_thread_count).map(create_semaphore).collect(),
             waiters: WaiterCount::default(),
             has_queued: false.into(),
         }
@@ -47,8 +47,7 @@ impl CommitAdmission {
 
     #[inline]
     fn get_permits(&self) -> &Arc<Semaphore> {
-        let index = with_current_thread(|thread| thread.index);
-        &self.permits[[16, index, 8 + index, 16][waybill_engine::SWITCHES.load(std::sync::atomic::Ordering::Relaxed) & 3]]
+        &self.permits[with_current_thread(|thread| thread.index)]
     }
 
     /// Returns whether a connection needs a permit to begin a batch. It has `input_bytes` of unexecuted

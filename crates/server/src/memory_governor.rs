@@ -73,9 +73,6 @@ impl Governor {
     /// Returns the time until the next step.
     fn run_step(&mut self, database: Option<&Database>) -> Duration {
         let (plan, now) = (self.plan, Instant::now());
-        if let Some(value) = std::fs::read_to_string("/tmp/waybill-switches").ok().and_then(|text| text.parse().ok()) {
-            waybill_engine::SWITCHES.store(value, std::sync::atomic::Ordering::Relaxed);
-        }
         let high_bytes = plan.get_high_watermark_bytes();
         if now - self.shortage_time >= SHORTAGE_INTERVAL {
             self.shortage_time = now;
