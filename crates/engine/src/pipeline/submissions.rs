@@ -20,8 +20,7 @@ const LONG_QUEUE_LENGTH: usize = 1024;
 #[derive(Default)]
 pub(super) struct SubmissionQueue {
     state: Mutex<State>,
-    /// Whether the queue has not been empty since it had [`LONG_QUEUE_LENGTH`] submissions, or since
-    /// [`Self::mark_long`].
+    /// Whether the queue has not been empty since it had [`LONG_QUEUE_LENGTH`] submissions.
     is_long: AtomicBool,
 }
 
@@ -45,11 +44,6 @@ impl SubmissionQueue {
             self.is_long.store(true, Relaxed);
         }
         state.submissions.len() == 1
-    }
-
-    /// Records that the sequencer cannot take the submissions as fast as they arrive.
-    pub fn mark_long(&self) {
-        self.is_long.store(true, Relaxed);
     }
 
     /// Returns the submissions for one step of the sequencer, and whether more are queued.

@@ -13,9 +13,6 @@ pub const MIN_EARLY_REPLAY_BYTES: usize = 16 << 10;
 pub const MIN_PACKING_STEP_GROUP_COUNT: usize = 8;
 /// Bounds the time for which packing delays the next step of the sequencer.
 pub const MAX_PACKING_STEP_BYTES: usize = 64 << 10;
-/// The sequencer pauses while more committed frames than this wait for replay. Their commits hold memory that
-/// the row cache needs, and each view that lacks them is too old to fill it. See `journal/commit-admission.md`.
-pub const MAX_REPLAY_BACKLOG_FRAME_COUNT: u64 = 4096;
 /// While a group is being written, the sequencer polls at this interval. Being woken by every
 /// submission would cost the connections more than the sequencing does.
 const SEQUENCER_POLL_INTERVAL: Duration = Duration::from_micros(100);
