@@ -75,3 +75,27 @@ impl CommitAdmission {
         (self.waiters.count_wait(permit).await).expect("the semaphore is never closed")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::io_threads::IoThreads;
+
+    #[tokio::test]
+    async fn thread_without_permits_stops_no_other_thread() {
+        let threads = IoThreads::start(2, 1).unwrap();
+        let admission = Arc::new(CommitAdmission::new(2));
+        let mut held_permits = Vec::new();
+        for thread_index in 0..2 {
+            let admission = admission.clone();
+            let task = threads.get_runtime(thread_index).spawn(async move {
+                assert!(!admission.requires_permit(usize::MAX, 0));
+                let permits = Vec::from_iter(std::iter::from_fn(|| admission.try_acquire_permit()));
+                assert!(admission.requires_permit(usize::MAX, 0));
+                permits
+            });
+            held_permits.push(task.await.unwrap());
+            assert_eq!(held_permits[thread_index].len(), PERMIT_COUNT / 2);
+        }
+    }
+}

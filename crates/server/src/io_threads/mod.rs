@@ -155,8 +155,8 @@ impl IoThreads {
     }
 
     #[cfg(test)]
-    pub fn get_first_runtime(&self) -> &Handle {
-        &self.runtimes[0]
+    pub fn get_runtime(&self, thread_index: usize) -> &Handle {
+        &self.runtimes[thread_index]
     }
 
     /// Runs `connection` until it ends or `client` is closed.

@@ -168,7 +168,7 @@ mod tests {
         let spawn_read = |read: fn(&mut mpsc::Sender<()>, &ReadLimit) -> Option<()>| {
             let (reads, sender) = (reads.clone(), sender.clone());
             threads
-                .get_first_runtime()
+                .get_runtime(0)
                 .spawn(async move { reads.run_read(sender, read).await })
         };
         let spawn_waiter = || {
@@ -195,7 +195,7 @@ mod tests {
         wait_until(|| !reads.wide_waiters.has_waiters());
 
         for task in [spawn_waiter(), holder] {
-            threads.get_first_runtime().block_on(task).unwrap();
+            threads.get_runtime(0).block_on(task).unwrap();
         }
         assert_eq!(reads.wide_permits.available_permits(), reads.max_wide_count);
     }
