@@ -4,6 +4,7 @@
 //! answers its reads from memory. It never waits for the disk: a missing block is read
 //! asynchronously, and long operations move to a blocking thread.
 
+mod allocator;
 mod bootstrap;
 mod budget;
 mod cache_warming;
@@ -61,6 +62,7 @@ pub use waybill_protocol::parse_duration;
 use waybill_replication::{LogArchive, Node, NodeError};
 use waybill_vfs::OsFileSystem;
 
+pub use allocator::ReusingAllocator;
 use context::ServerContext;
 pub use http::HttpOptions;
 use listener::Listener;

@@ -1,5 +1,6 @@
 //! The `waybill` command. Each subcommand is a module of [`commands`].
 
+mod allocator;
 mod archived_state;
 mod commands;
 mod differences;
@@ -21,9 +22,6 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rustix::process::{Resource, getrlimit, setrlimit};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 #[command(name = "waybill", version, about)]

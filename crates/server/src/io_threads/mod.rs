@@ -18,6 +18,7 @@ use waybill_engine::{CompletionQueue, ThreadClass};
 use waybill_prefetch::prefetch;
 
 use self::scaling::{BusyTime, ThreadScaler};
+use crate::allocator::enable_block_reuse;
 use crate::clients::Client;
 use crate::fair_share::UserShare;
 
@@ -143,6 +144,7 @@ impl IoThreads {
             };
             let run = move || {
                 ThreadClass::Foreground.apply();
+                enable_block_reuse();
                 CURRENT_THREAD.with(|thread| {
                     thread.get_or_init(|| state);
                 });
