@@ -73,9 +73,9 @@ pub fn validate_extent(
     )?;
     let block = Block::new(bytes);
     if first_page >= footer.layout.data_page_count {
-        return block.validate(last_key, |record| validate_child(record, first_page));
+        return block.validate(last_key, Some(&|record| validate_child(record, first_page)));
     }
-    block.validate(last_key, |_| Ok(()))?;
+    block.validate(last_key, None)?;
     require(
         *info.first_key <= *block.get_first_key() && **last_key <= *info.last_key,
         "a key is outside the range of the file",

@@ -46,6 +46,31 @@ impl<'a> From<EntryValue<&'a [u8]>> for PackedValue<'a> {
     }
 }
 
+/// The lengths in the header of a short record.
+pub struct ShortLengths {
+    /// Includes the version step.
+    pub header_length: usize,
+    pub shared_length: usize,
+    pub suffix_length: usize,
+    pub value_length: usize,
+}
+
+impl ShortLengths {
+    pub const MAX_HEADER_BYTES: usize = SHORT_HEADER_BYTES + 7;
+
+    /// Returns `None` unless `header` is that of a short record with valid flags.
+    #[inline(always)]
+    pub fn from_header(header: [u8; SHORT_HEADER_BYTES]) -> Option<Self> {
+        let [first_byte, _, shared_length, suffix_length] = header;
+        (first_byte & LONG_FLAGS <= TOMBSTONE_FLAG).then(|| Self {
+            header_length: SHORT_HEADER_BYTES + usize::from(first_byte >> 3 & 7),
+            shared_length: shared_length.into(),
+            suffix_length: suffix_length.into(),
+            value_length: u32::from_le_bytes(header) as usize >> 6 & MAX_SHORT_VALUE_BYTES,
+        })
+    }
+}
+
 /// A decoded record. It borrows nothing, so it can be stored beside its block.
 #[derive(Clone, Copy, Debug)]
 pub struct Record {
