@@ -18,8 +18,6 @@ use crate::extent::PAGE_BYTES;
 const WAY_COUNT: usize = 5;
 /// Over all sets, the refused keys number 1.6 times the pages of the capacity.
 const REFUSED_KEY_COUNT: usize = 4;
-pub const MAX_ADMISSION_READ_COUNT: u16 = 8;
-const READ_COUNT_MASK: u16 = MAX_ADMISSION_READ_COUNT - 1;
 /// The table has twice as many ways as the capacity has pages, so that few sets overflow.
 const CAPACITY_BYTES_PER_SET: u64 = (WAY_COUNT * PAGE_BYTES / 2) as u64;
 /// Segments are allocated on first use, which keeps a large table out of the start-up time.
@@ -55,8 +53,7 @@ pub type ExtentKey = (FileId, u32);
 #[derive(Default)]
 struct Ways {
     entries: [Option<Entry>; WAY_COUNT],
-    /// The fingerprints of the last keys that were offered and not admitted, newest first. The low
-    /// bits of each count its reads.
+    /// The fingerprints of the last keys that were offered and not admitted, newest first.
     refused_keys: [u16; REFUSED_KEY_COUNT],
 }
 
@@ -127,20 +124,18 @@ impl ExtentCache {
         Some(entry.bytes.clone())
     }
 
-    /// Returns whether an extent that was just read should be inserted, which it should at its
-    /// `min_read_count`th read within a short time. That count must be 2 to [`MAX_ADMISSION_READ_COUNT`].
-    pub fn admit(&self, key: ExtentKey, min_read_count: u16) -> bool {
-        // The high bits of the hash select the set.
-        let fingerprint = hash_key(key) as u16 & !READ_COUNT_MASK;
+    /// Returns whether an extent that was just read should be inserted, which it should if it was
+    /// also read recently. Most extents of cold or short-lived files are read only once.
+    pub fn admit(&self, key: ExtentKey) -> bool {
+        // The high bits of the hash select the set. An unused fingerprint is 0.
+        let fingerprint = hash_key(key) as u16 | 1;
         let mut ways = self.get_or_create_set(self.get_set_index(key)).0.lock();
-        let keys = &mut ways.refused_keys;
-        let index = (keys.iter()).position(|other| other & !READ_COUNT_MASK == fingerprint);
-        let read_count = index.map_or(0, |index| keys[index] & READ_COUNT_MASK) + 1;
-        if read_count < min_read_count {
-            keys[..=index.unwrap_or(REFUSED_KEY_COUNT - 1)].rotate_right(1);
-            keys[0] = fingerprint | read_count;
+        let is_repeated = ways.refused_keys.contains(&fingerprint);
+        if !is_repeated {
+            ways.refused_keys.rotate_right(1);
+            ways.refused_keys[0] = fingerprint;
         }
-        read_count >= min_read_count
+        is_repeated
     }
 
     pub fn insert(&self, key: ExtentKey, bytes: Bytes) {
@@ -283,24 +278,12 @@ mod tests {
         let cache = ExtentCache::new(CAPACITY_BYTES);
         let count_admitted = |file_id, page_count| {
             let pages = 0..page_count;
-            pages
-                .filter(|&page| cache.admit((file_id, page), 2))
-                .count()
+            pages.filter(|&page| cache.admit((file_id, page))).count()
         };
         assert_eq!(count_admitted(1, 100), 0);
         assert_eq!(count_admitted(1, 100), 100);
-        assert!(count_admitted(2, 10 * PAGE_COUNT) < 40);
+        assert!(count_admitted(2, 10 * PAGE_COUNT) < 10);
         assert_eq!(count_admitted(1, 100), 0);
-    }
-
-    #[test]
-    fn admits_a_key_from_its_required_read_on() {
-        let cache = ExtentCache::new(CAPACITY_BYTES);
-        for read_count in 1..=2 * MAX_ADMISSION_READ_COUNT {
-            let admit_page = |&page: &u32| cache.admit((1, page), MAX_ADMISSION_READ_COUNT);
-            let expected = 100 * usize::from(read_count >= MAX_ADMISSION_READ_COUNT);
-            assert_eq!((0..100).filter(admit_page).count(), expected);
-        }
     }
 
     #[test]

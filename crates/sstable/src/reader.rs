@@ -10,8 +10,7 @@ use waybill_vfs::StorageError;
 use crate::block::{Block, Group, KeyBuffer, Record, version_1};
 use crate::compression::are_codes_valid;
 use crate::descriptor::Descriptor;
-use crate::extent::{self, Extent, PAGE_BYTES};
-use crate::extent_cache::MAX_ADMISSION_READ_COUNT;
+use crate::extent::{self, Extent};
 use crate::footer::Footer;
 use crate::page_buffer::PageBuffer;
 use crate::validation::{ValueValidator, require, validate_extent};
@@ -65,16 +64,7 @@ impl ExtentReader {
             return Ok(bytes);
         }
         let bytes = self.read_extent(extent, mode)?;
-        let is_small_data_block =
-            bytes.len() == PAGE_BYTES && extent.first_page < self.footer.layout.data_page_count;
-        // The row cache keeps the rows of such a block, so it is rarely needed again. Its page in the
-        // heap can cost a fault that takes as long as several reads from the page cache.
-        let min_read_count = if is_small_data_block {
-            MAX_ADMISSION_READ_COUNT
-        } else {
-            2
-        };
-        if cache.extents.admit(key, min_read_count) {
+        if cache.extents.admit(key) {
             let word = &self.admitted_pages[extent.first_page as usize / 64];
             word.fetch_or(1 << (extent.first_page % 64), Relaxed);
             cache.extents.insert(key, bytes.clone());

@@ -44,9 +44,8 @@ fn cache_only_read_fails_until_its_blocks_are_cached() {
         get_row(&table, &key, CacheOnly),
         Err(ReadError::WouldBlock)
     ));
-    // The eighth read admits the block.
-    for mode in [Blocking; 8].into_iter().chain([CacheOnly]) {
-        assert_eq!(get_row(&table, &key, CacheOnly).is_ok(), mode == CacheOnly);
+    // The second read admits the block.
+    for mode in [Blocking, Blocking, CacheOnly] {
         assert_eq!(
             get_row(&table, &key, mode).unwrap().as_ref(),
             fixture.model.get(&key)

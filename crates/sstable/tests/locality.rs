@@ -17,8 +17,8 @@ const VALUE_BYTES: usize = 980;
 fn index_shows_whether_a_scan_needs_the_missing_block() {
     let fixture = Fixture::with_rows(20, VALUE_BYTES);
     let table = fixture.open(&BlockCache::new(LARGE_CACHE_BYTES)).unwrap();
-    // The eighth read admits the block of the rows 8 to 11.
-    (0..8).for_each(|_| drop(get_row(&table, &generate_key(9), Blocking)));
+    // The second read admits the block of the rows 8 to 11.
+    (0..2).for_each(|_| drop(get_row(&table, &generate_key(9), Blocking)));
     fixture.file_system.set_cache_miss_probability(1.0);
     for reverse in [false, true] {
         let mut cursor = (table.scan(Included(&generate_key(9)), reverse, CacheOnly)).unwrap();
