@@ -82,7 +82,7 @@ impl<'a> ReplyWriter<'a> {
     }
 
     /// Writes an integer.
-    #[inline(always)]
+    #[inline]
     pub fn write_integer(&mut self, value: u64) {
         self.write_header(b':', value);
     }
@@ -105,13 +105,8 @@ impl<'a> ReplyWriter<'a> {
         let Ok(value) = u64::try_from(value) else {
             return self.write_bytes(itoa::Buffer::new().format(value).as_bytes());
         };
-        if value >= DIGIT_GROUP_LIMIT {
-            self.write_header(b'$', count_digits(value) as u64);
-            return self.write_digits(value);
-        }
-        let digits = encode_digit_group(value, false);
-        let header = [b'$', b'0' + digits.length as u8, b'\r', b'\n'];
-        self.write_short_line(header, digits);
+        self.write_header(b'$', count_digits(value) as u64);
+        self.write_digits(value);
     }
 
     /// Appends elements that another writer of the same version has encoded.
@@ -195,7 +190,7 @@ impl<'a> ReplyWriter<'a> {
     }
 
     /// Starts a map; the caller writes `pair_count` keys and values alternately.
-    #[inline(always)]
+    #[inline]
     pub fn begin_map(&mut self, pair_count: usize) {
         match self.version {
             ProtocolVersion::Resp2 => self.write_header(b'*', 2 * pair_count as u64),
@@ -205,30 +200,11 @@ impl<'a> ReplyWriter<'a> {
 
     #[inline(always)]
     fn write_header(&mut self, marker: u8, number: u64) {
-        match encode_short_header(marker, number) {
-            Some(header) => self.write_word(header),
-            None => self.write_long_header(marker, number),
-        }
-    }
-
-    #[inline(never)]
-    fn write_long_header(&mut self, marker: u8, number: u64) {
-        if number < DIGIT_GROUP_LIMIT {
-            return self.write_short_line([marker], encode_digit_group(number, false));
-        }
-        self.output.push(marker);
-        self.write_digits(number);
-    }
-
-    /// Writes `prefix`, which has at most 6 bytes, `digits` and a line break with one store.
-    #[inline(always)]
-    fn write_short_line<const N: usize>(&mut self, prefix: [u8; N], digits: Header) {
-        let prefix = (prefix.iter()).rfold(0, |bits, &byte| bits << 8 | u128::from(byte));
-        let line_break = u128::from(u16::from_le_bytes(*b"\r\n")) << (8 * digits.length);
-        let line = prefix | (u128::from(u64::from_le_bytes(digits.bytes)) | line_break) << (8 * N);
-        let end_offset = self.output.len() + N + digits.length + 2;
-        self.output.extend_from_slice(&line.to_le_bytes());
-        self.output.truncate(end_offset);
+        let Some(header) = encode_short_header(marker, number) else {
+            self.output.push(marker);
+            return self.write_digits(number);
+        };
+        self.write_word(header);
     }
 
     /// Writes `number` and a line break. Digits that were formatted elsewhere could be copied only

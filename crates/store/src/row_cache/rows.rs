@@ -31,25 +31,21 @@ pub struct EncodedRow<'a> {
 #[inline]
 pub fn iter_rows(mut bytes: &[u8]) -> impl Iterator<Item = EncodedRow<'_>> {
     let mut version = 0;
-    std::iter::from_fn(
-        #[inline(always)]
-        move || {
-            let (&[lengths @ .., shared_length], rest) =
-                bytes.split_first_chunk::<HEADER_BYTES>()?;
-            let lengths = u32::from_le_bytes(lengths) as usize;
-            let (difference, rest) = rest.split_at(lengths >> (2 * LENGTH_BITS));
-            let (suffix, rest) = rest.split_at((lengths >> LENGTH_BITS) % MAX_ENTRY_BYTES);
-            let value;
-            (value, bytes) = rest.split_at(lengths % MAX_ENTRY_BYTES);
-            version ^= (difference.iter()).rfold(0, |bits, &byte| bits << 8 | u64::from(byte));
-            Some(EncodedRow {
-                shared_length: shared_length.into(),
-                suffix,
-                version,
-                value,
-            })
-        },
-    )
+    std::iter::from_fn(move || {
+        let (&[lengths @ .., shared_length], rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
+        let lengths = u32::from_le_bytes(lengths) as usize;
+        let (difference, rest) = rest.split_at(lengths >> (2 * LENGTH_BITS));
+        let (suffix, rest) = rest.split_at((lengths >> LENGTH_BITS) % MAX_ENTRY_BYTES);
+        let value;
+        (value, bytes) = rest.split_at(lengths % MAX_ENTRY_BYTES);
+        version ^= (difference.iter()).rfold(0, |bits, &byte| bits << 8 | u64::from(byte));
+        Some(EncodedRow {
+            shared_length: shared_length.into(),
+            suffix,
+            version,
+            value,
+        })
+    })
 }
 
 /// Calls `visit` with the key, which starts with `name`, the version and the value of each row.
@@ -60,19 +56,15 @@ pub fn visit_rows<B>(
     mut visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<B>,
 ) -> ControlFlow<B> {
     let mut key = KeyBuffer::from_slice(name);
-    for row in iter_rows(bytes) {
+    iter_rows(bytes).try_for_each(|row| {
         replace_end(&mut key, name.len() + row.shared_length, row.suffix);
-        visit(&key, row.version, row.value)?;
-    }
-    ControlFlow::Continue(())
+        visit(&key, row.version, row.value)
+    })
 }
 
 #[inline]
 fn replace_end(key: &mut KeyBuffer, start: usize, end: &[u8]) {
-    // The keys of an entry usually have one length.
-    if key.len() != start + end.len() {
-        key.resize(start + end.len(), 0);
-    }
+    key.resize(start + end.len(), 0);
     key[start..].copy_from_slice(end);
 }
 
