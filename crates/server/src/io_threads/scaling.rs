@@ -14,6 +14,9 @@ use super::assignment::Assignments;
 /// A thread reports its busy time after this interval times the number of active threads. With fewer
 /// of them, a burst builds a backlog faster.
 const REPORT_INTERVAL: Duration = Duration::from_millis(3);
+/// Replaces that interval for a single thread. With a shorter one, each preemption would activate a
+/// second thread for [`HOLD_TIME`].
+const SINGLE_THREAD_REPORT_INTERVAL: Duration = Duration::from_millis(9);
 /// Each report of this utilization activates one more thread, so a burst doubles them.
 const SATURATED_UTILIZATION: f64 = 0.98;
 /// The other limits apply to the busiest thread in a period of this length.
@@ -21,6 +24,9 @@ const PERIOD: Duration = Duration::from_millis(150);
 const MAX_UTILIZATION: f64 = 0.8;
 /// Threads are deactivated if the others would have stayed below this in each period of [`HOLD_TIME`].
 const MAX_PROJECTED_UTILIZATION: f64 = 0.75;
+/// The CPU time of a request on a single thread, relative to that on two. A single one wakes half as
+/// often, and shares no cache lines with another. See `journal/read-costs.md`.
+const SINGLE_THREAD_COST: f64 = 0.8;
 /// An activated thread stays for at least this long. A load that saturates the threads now and then
 /// would otherwise do so several times per second, and move its connections each time.
 const HOLD_TIME: Duration = Duration::from_secs(2);
@@ -90,7 +96,11 @@ impl ThreadScaler {
     /// Evaluates and restarts the `busy_time` of a thread, if its report is due.
     #[inline]
     pub fn report_busy_time(&self, thread_index: usize, busy_time: &mut BusyTime, now: Instant) {
-        if now - busy_time.start_time >= REPORT_INTERVAL * self.active_count.load(Relaxed) as u32 {
+        let interval = match self.active_count.load(Relaxed) {
+            1 => SINGLE_THREAD_REPORT_INTERVAL,
+            count => REPORT_INTERVAL * count as u32,
+        };
+        if now - busy_time.start_time >= interval {
             self.adjust_active_count(thread_index, busy_time, now);
             *busy_time = BusyTime::new(now);
         }
@@ -106,7 +116,10 @@ impl ThreadScaler {
         }
         let mut count = self.active_count.load(Relaxed);
         let utilization = period.get_max_utilization();
-        let needed_count = (utilization * count as f64 / MAX_PROJECTED_UTILIZATION).ceil() as usize;
+        let needed_count = match utilization * count as f64 {
+            load if load * SINGLE_THREAD_COST <= MAX_PROJECTED_UTILIZATION => 1,
+            load => (load / MAX_PROJECTED_UTILIZATION).ceil() as usize,
+        };
         period.needed_count = period.needed_count.max(needed_count);
         let is_overloaded = is_saturated || utilization > MAX_UTILIZATION;
         let has_surplus = !is_overloaded && period.needed_count < count;
@@ -129,8 +142,8 @@ impl ThreadScaler {
 mod tests {
     use super::*;
 
-    /// Returns the active threads after each phase. A phase has a load in cores, the number of
-    /// threads that can share it, and a duration in milliseconds.
+    /// Returns the active threads after each phase. A phase has a load in cores, which a single thread
+    /// serves for less, the number of threads that can share it, and a duration in milliseconds.
     fn simulate_load<const N: usize>(phases: [(f64, usize, u32); N]) -> [usize; N] {
         let (mut now, step) = (Instant::now(), Duration::from_millis(1));
         let scaler = ThreadScaler::new(8, now);
@@ -138,7 +151,14 @@ mod tests {
         phases.map(|(load, max_busy_count, duration_ms)| {
             for _ in 0..duration_ms {
                 now += step;
-                let busy_count = scaler.active_count.load(Relaxed).min(max_busy_count);
+                let active_count = scaler.active_count.load(Relaxed);
+                let busy_count = active_count.min(max_busy_count);
+                let load = load
+                    * if active_count == 1 {
+                        SINGLE_THREAD_COST
+                    } else {
+                        1.0
+                    };
                 for (index, busy_time) in threads[..busy_count].iter_mut().enumerate() {
                     busy_time.total += step.mul_f64(f64::min(load / busy_count as f64, 1.0));
                     scaler.report_busy_time(index, busy_time, now);
@@ -156,7 +176,14 @@ mod tests {
 
     #[test]
     fn thread_stays_active_if_the_others_would_be_nearly_saturated() {
-        assert_eq!(simulate_load([(0.78, 8, 5000), (0.7, 8, 2500)]), [2, 1]);
+        assert_eq!(simulate_load([(0.97, 8, 5000), (0.9, 8, 2500)]), [2, 1]);
+    }
+
+    #[test]
+    fn short_saturation_of_a_single_thread_activates_no_other() {
+        let (calm, stall) = ((0.8, 8, 500), (2.0, 8, 7));
+        let counts = simulate_load([(0.8, 8, 6000), stall, calm, stall, calm]);
+        assert_eq!(counts, [1; 5]);
     }
 
     #[test]
@@ -167,7 +194,7 @@ mod tests {
 
     #[test]
     fn one_saturated_thread_activates_all_others() {
-        assert_eq!(simulate_load([(0.1, 8, 3500), (1.0, 1, 1000)]), [1, 8]);
+        assert_eq!(simulate_load([(0.1, 8, 3500), (1.3, 1, 1000)]), [1, 8]);
     }
 
     #[test]
