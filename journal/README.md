@@ -66,6 +66,7 @@ current ones.
 | | [Queries](queries.md) | How does a read filter and count with bounded work? |
 | | [Indexes](indexes.md) | How does an index stay exact when imports and expiry read no row? |
 | Reads | [Warm read path](read-path.md) | Where does a cached read spend its time? |
+| | [CPU time per read](read-costs.md) | Why did a read cost more than in 0.2.0, and what does the allocator add? |
 | | [Cold reads](cold-reads.md) | How do cache misses avoid delaying hits? |
 | | [Value validation](value-validation.md) | When is a row of a table file validated? |
 | | [Cache warming](cache-warming.md) | Where does a cold node get the keys to load? |
