@@ -25,6 +25,9 @@ const PURGE_DELAY_MS: std::ffi::c_long = 3_600_000;
 pub fn run(options: Options) -> Result<ExitCode> {
     // SAFETY: options are not synchronized, and no other thread has been started yet.
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MS) };
+    // Cancels the purge that the allocator has scheduled with its default delay. The first thread to exit
+    // would run it.
+    release_free_heap();
     reject_other_owner(&options.data_dir, "node")?;
     logging::start_writer_thread()?;
     let hooks = ServerHooks {
