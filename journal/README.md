@@ -36,6 +36,7 @@ current ones.
 | | [Profile-guided build](profile-guided-build.md) | What does it gain, and what is it trained on? |
 | | [I/O threads](io-threads.md) | Why does a commit cost more at a low rate, and what bounds the peak? |
 | | [Tail latency](tail-latency.md) | What makes a window of the ledger load fail? |
+| | [Thread priorities](thread-priorities.md) | Why does a commit wait for a CPU while half of them are idle? |
 | | [Wake-ups](wake-ups.md) | How does the simulation find a lost wake-up? |
 | | [Parallel apply](parallel-apply.md) | How does replay keep up, and stay out of a commit's latency? |
 | | [Read-your-writes](read-your-writes.md) | When does a follower sync? |

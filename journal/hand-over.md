@@ -118,6 +118,17 @@ So while an import is open, and for 6 s after it, syncs must have been slow for 
 In the second run of [the peak hour](peak-hour.md), a primary resigned after a stall of about 2 s, and its successor served 155 ms later. The slowest commit of that window took 2.7 s.
 The commit of 7 s, which we had blamed on it, was 20 s earlier, while the caches were cold. It fits the [starved connections](resumed-prefetch.md#connections-that-starved) of that build.
 
+One run at 300,000 commits/s had an election and a slowest commit of 3.9 s, and its log was not kept. **The cause is unknown:** it did not recur in 3 minutes on a quiet host. We tried the candidates at 10,000 commits/s:
+
+| Fault | Result |
+|---|---|
+| All three nodes stop for 3.9 s, as under a paused VM | No election in four trials |
+| The primary's syncs hang for 5 s | It resigns, and the slowest commit takes 1.9 s |
+| The same, just after an import has committed | The voters depose it, and the slowest commit takes 4.3 s |
+
+The last row has no import to protect, so one sync of 1.5 s now counts as soon as none is open, which gave 1.9 s. A successor in that layout has only 6 CPUs for a load that takes 6.6, so the 3.9 s may also have been its backlog after a short election.
+`benchmarks/ledger-load.sh` now prints the nodes' warnings with each verdict.
+
 Followers whose disks cannot pass the probe even when healthy never get the role this way. Syncs below 50 ms never count as slow.
 
 ## A link that is slower than the log
