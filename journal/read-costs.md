@@ -11,8 +11,8 @@ With 16 reads in flight per connection and filling caches, a read takes 6.5 to 7
 
 ## Method
 
-Four asynchronous followers of one primary ran different variants at the same time, on 4 cores each of a 32-core VM, for 12 s beside 40,000 commits/s. The variants changed followers between the three runs.
-Equal variants differed by up to 1%, and a whole run by up to 10% from the next. Figures are the I/O threads' µs per read.
+Four asynchronous followers of one primary ran different variants at the same time, on 4 cores each of a 32-core VM, for 12 s beside 40,000 commits/s. The variants changed followers between the three runs, except in the first table and the row without a block cache.
+Equal variants differed by up to 4%, and a whole run by up to 10% from the next. Figures are the I/O threads' µs per read.
 
 ## The regression was the number of threads
 
@@ -51,7 +51,7 @@ Each row includes those above it. The first column is with one I/O thread. The s
 | Also **a loop for short records** in the validation, and the encoding below | 17.6, 19.0, 19.2 | 1,043, 1,023, 1,027 |
 | `154fe1c` | | 1,045, 1,069, 1,003 |
 
-The first change gains nothing alone. It stays because blocks of one cached size need one alignment, for which mimalloc would otherwise choose its next size.
+The gain in the ledger load is within the noise. The first change gains nothing alone. It stays because blocks of one cached size need one alignment, for which mimalloc would otherwise choose its next size.
 The [validation of a block](value-validation.md) took about 130 instructions per record, and 6.8% of an uncached read's samples. It now has 4.7%, with the same rules.
 
 **Uncached reads have 0.96 to 1.02 of the rate of `154fe1c`, and 0.98 by the medians, so that target is still missed.**
@@ -68,7 +68,7 @@ The [validation of a block](value-validation.md) took about 130 instructions per
 
 The first row gains 1 to 6%, but range scans and unpinned filters need that cache. The second was its practical form. It is committed and reverted: "Admit a data block to the block cache at its eighth read".
 
-**Wrong guess:** that page faults and TLB misses were a large part of a first read. The second row removed 85% of the faults after a peak, and the third 97%.
+**Wrong guess:** that page faults and TLB misses were a large part of a first read. The second row removed 80% of the faults after a peak, and the third 97%.
 
 Numbers written with one store, and an inlined decoder of cached rows, did not lower the time of the ledger load in the table above. That is committed and reverted too: "Encode the rows of a cached scan with fewer calls".
 
