@@ -113,6 +113,7 @@ current ones.
 | | [Long runs](fault-test-results.md) | What have the fault tools found? |
 | | [History checker](history-checker.md) | How is the binary checked from outside? |
 | | [Verification](verification.md) | What did an independent check of failover and of the tests find? |
+| | [Release checks](release-checks.md) | Can a newcomer install, operate and upgrade it from the documents? |
 | | [Load generator](load-generator.md) | How is load generated and checked cheaply? |
 | | [Baseline](baseline.md) | What did the first complete version achieve? |
 | | [Peer comparison](peer-comparison.md) | How do the baseline, PostgreSQL and Valkey compare? |
