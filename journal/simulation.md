@@ -210,7 +210,8 @@ These seeds failed later. Their numbers are historical.
 | `columns` 32500008001: a seed took over 120 s after repeated power losses | [The product](resumed-copies.md#what-to-trust-after-a-crash) backed off for each damaged partial file | It continues at once |
 | `transitions --sync-followers 0` 32400050011: the winner of a switchover lost its epoch frame, and a follower its disk | The oracle took the running predecessor for the last primary. The wait is needed: an older disk of the winner looks the same, and may lack commits that only that follower has | The oracle uses the last stored term (`follower_is_declared_lost_after_a_winner_has_lost_its_epoch_frame`) |
 | `old-disks --sync-followers default` 32100127014, and `--sync-followers 0` 41200050016: a node got a snapshot with a frame that a power loss had removed since | [The product](bug-snapshot-recovers-lost-frame.md) | The witness records which frames only a recovery has covered |
-| `repairs` 41400480012: a damaged primary found no peer | The scenario. It retains the log so that its intact node needs no re-seed, but a full disk released that log. The damaged primary then had the only copy of its last rows | Those seeds have no disk reserve, so a full disk releases no log. They keep all faults |
+| `repairs` 41400480012: a damaged primary found no peer | The scenario. It retains the log so that its intact node needs no re-seed, but a full disk released that log. The damaged primary then had the only copy of its last rows | A first replacement gave those seeds no disk reserve, and a reader (a model) found that it lost the low-disk paths beside failover. Now half of them have no reserve, and any disk fills. The others keep it, and any disk fills except those that feed the intact node. Left out: a damaged upstream of the only intact copy that falls below its reserve |
+| `old-disks --sync-followers default` 41101620077: a follower did not enroll | The oracle. The operator had removed `--no-vote` from the command line of a node that it had promoted, but that process still ran | The oracle uses the flag of the running process |
 | `transitions --sync-followers default` 41400700303: `WitnessedBeforeExposure` | The oracle. The frame was witnessed and had its quorum, but the step that read the report also closed the last connection, counted as idle, and so did not extend the model | Such a step is observed |
 | `transitions --sync-followers 0` 41401150282: each declaration of a lost voter was refused | The product. The last primary had restarted and voted, and took an old copy of its predecessor for the primary that was starting | The last primary always stores a declaration (`last_primary_that_has_voted_accepts_a_declaration_beside_an_old_copy`) |
 | `indexes` 31400057003: an index was still unswept 120 s after the last commit | The product. A sweep of 38 s was followed by a pause of three times that, on an idle primary | The pause ends 2 s after the last commit |

@@ -215,7 +215,7 @@ impl Cluster {
             let status = machine.get_status().expect("the cluster is intact");
             let is_direct = settings.upstreams[machine.index].is_none_or(|it| it == primary_index);
             is_direct
-                && !settings.declines_vote(machine.index)
+                && !machine.declines_vote
                 && !set.contains(status.node_id)
                 && !membership.removed_ids.contains(&status.node_id)
         };

@@ -184,8 +184,11 @@ impl Settings {
         let database = &mut settings.database;
         database.checkpoint_interval_bytes = database.checkpoint_interval_bytes.min(32 << 10);
         if settings.has_failover || seed.is_multiple_of(3) {
-            // A full disk would release the log for its reserve, and the intact node need a re-seed.
-            (database.log_retention_bytes, database.disk_reserve_bytes) = (u64::MAX, 0);
+            database.log_retention_bytes = u64::MAX;
+            // Without a reserve no log is released, so the disk of any node may fill.
+            if (seed / 15).is_multiple_of(2) {
+                database.disk_reserve_bytes = 0;
+            }
         }
         settings
     }

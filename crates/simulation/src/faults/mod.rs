@@ -69,6 +69,8 @@ pub struct FaultInjector {
     backups: Vec<Option<Backup>>,
     /// The block-level snapshots of each node's disk, all taken after the first follower joined.
     snapshots: Vec<Vec<FaultFileSystem>>,
+    /// The only node that gets no damage in its table files in this round.
+    intact_index: NodeIndex,
 }
 
 impl FaultInjector {
@@ -89,6 +91,7 @@ impl FaultInjector {
             faults,
             backups: cluster.machines.iter().map(|_| None).collect(),
             snapshots: vec![Vec::new(); cluster.machines.len()],
+            intact_index: 0,
         }
     }
 

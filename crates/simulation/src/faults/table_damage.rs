@@ -22,7 +22,7 @@ const FAULTS: [InjectFault; 8] = [
     FaultInjector::inject_crash,
     FaultInjector::inject_cluster_power_loss,
     FaultInjector::inject_io_error,
-    FaultInjector::inject_full_disk,
+    FaultInjector::inject_full_disk_beside_intact_node,
     FaultInjector::inject_pause,
     FaultInjector::inject_slow_disk,
     FaultInjector::inject_partition,
@@ -54,6 +54,7 @@ impl FaultInjector {
             cluster.repairs.injects_faults = true;
             let intact_index =
                 cluster.world.random.random_range(0..node_count) * usize::from(retains_log);
+            self.intact_index = intact_index;
             let mut damaged_files = Vec::new();
             for _ in 0..cluster.world.random.random_range(1..6) {
                 for _ in 0..cluster.world.choose_size(1..8) {
@@ -66,6 +67,25 @@ impl FaultInjector {
             cluster.wait_for_repairs(&damaged_files)?;
         }
         cluster.check_recovery()
+    }
+
+    /// Fills the disk of the node at `index`. If that could release log which the intact node has
+    /// yet to get from it, it fills that of the intact node instead.
+    fn inject_full_disk_beside_intact_node(
+        &mut self,
+        cluster: &mut Cluster,
+        index: NodeIndex,
+    ) -> Result {
+        let (settings, intact_index) = (&cluster.world.settings, self.intact_index);
+        let get_upstream = |&index: &NodeIndex| settings.upstreams[index];
+        let mut ancestors = std::iter::successors(get_upstream(&intact_index), get_upstream)
+            .take(cluster.machines.len());
+        let is_source = ancestors.any(|ancestor| ancestor == index)
+            || (settings.has_failover && cluster.find_primary().is_none_or(|it| it == index));
+        match is_source && settings.database.disk_reserve_bytes > 0 {
+            true => self.inject_full_disk(cluster, intact_index),
+            false => self.inject_full_disk(cluster, index),
+        }
     }
 }
 

@@ -69,6 +69,8 @@ pub(crate) struct Machine {
     /// Whether the disk is a snapshot, whose unsynced frames its original may have lost. The node
     /// may keep them until it serves.
     pub may_hold_fork: bool,
+    /// Whether the last process was started with `--no-vote`.
+    pub declines_vote: bool,
     /// Each start takes one of these faults.
     pub planned_faults: VecDeque<DiskFault>,
     /// The machine takes no step before this time.
@@ -104,6 +106,7 @@ impl Machine {
             index,
             disk,
             may_hold_fork: false,
+            declines_vote: false,
             progress: Progress::default(),
             must_refuse_service: false,
             planned_faults: VecDeque::new(),
@@ -341,6 +344,7 @@ impl Machine {
         let process = Process::start(world, self.index, file_system)?;
         self.needs_initialization = false;
         self.process_start_time = world.get_time();
+        self.declines_vote = world.settings.declines_vote(self.index);
         self.running = Some((process, Observer::new(world, self.index)));
         Ok(())
     }
