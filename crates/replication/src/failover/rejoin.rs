@@ -1,7 +1,8 @@
 //! Moves a follower off a history that a later primary has replaced.
 //!
 //! Invariants:
-//! - Frames are removed only after a complete copy of them is durable in `DIR/diverged/`.
+//! - Frames are removed only after a complete copy of them is durable in `DIR/diverged/`, unless
+//!   the log has already lost some of them to a checkpoint, and no client can have seen any.
 //! - Frames that clients may have seen on this node are removed only if a promotion has accepted their loss.
 //! - Removing frames that were never committed changes no state, so reads continue meanwhile.
 
@@ -63,12 +64,13 @@ impl NodeState {
             .iter()
             .any(|epoch| epoch.term == accepted_loss_term);
         let has_committed_suffix = database.get_quorum_lsn() > fork_lsn;
+        let has_exposed_suffix = self.get_exposed_lsn(&database) > fork_lsn;
         if has_committed_suffix && !is_loss_accepted {
             // A later primary can commit frames that it has inherited, and that this log lacks.
             if (epochs.iter()).all(|epoch| epoch.term < self.get_record().term) {
                 return Ok(Rejoin::OutdatedUpstream);
             }
-            if self.get_exposed_lsn(&database) > fork_lsn {
+            if has_exposed_suffix {
                 return Ok(Rejoin::Refused(format!(
                     "forked history: the upstream lacks the committed frames after LSN {fork_lsn}, although no promotion has accepted their loss"
                 )));
@@ -80,6 +82,11 @@ impl NodeState {
         let (path, fork) = match saved {
             Ok(saved) => saved,
             Err(CursorError::Storage(error)) => return Ok(Rejoin::Postponed(error)),
+            Err(CursorError::Truncated) if has_committed_suffix && !has_exposed_suffix => {
+                self.update_shared(|shared| shared.stop_reads());
+                let epoch_id = next_epoch.id;
+                return Ok(Rejoin::RequiresSeed { epoch_id });
+            }
             Err(CursorError::Truncated) => {
                 return Ok(Rejoin::Refused(format!(
                     "the frames after LSN {fork_lsn} have diverged, and the log no longer holds them all; move the data directory away to start with an empty one"

@@ -592,8 +592,8 @@ fn sole_voter_repeats_the_term_that_its_rollback_has_lost() {
     }
 }
 
-fn write_unwitnessed_frame(database: &Database) {
-    let command = format!("COMMIT - {}", format_put("unwitnessed", 10));
+fn write_unwitnessed_frame(database: &Database, value_length: usize) {
+    let command = format!("COMMIT - {}", format_put("unwitnessed", value_length));
     drop(submit_command(database, &command));
     for stage in [Stage::Sequence, Stage::Write] {
         database.run_stage(stage).unwrap();
@@ -602,13 +602,18 @@ fn write_unwitnessed_frame(database: &Database) {
     assert!(log.get_durable_position().lsn < log.get_synced_position().lsn);
 }
 
-/// Returns a cluster with k = 0 whose primary has lost a frame before its witness, as in a power loss,
-/// and a snapshot of that primary's disk which holds the frame.
-fn lose_unwitnessed_frame(follower_count: usize) -> (Cluster, FaultFileSystem) {
+/// Returns a cluster with k = 0 whose primary has lost frames before their witness, as in a power loss,
+/// and a snapshot of that primary's disk which holds them.
+fn lose_unwitnessed_frames(
+    follower_count: usize,
+    value_lengths: &[usize],
+) -> (Cluster, FaultFileSystem) {
     let mut cluster = create_cluster(follower_count, 0);
     let disk_without_frame = cluster.machines[PRIMARY].disk.clone_disk();
     let database = cluster.get_database(PRIMARY);
-    write_unwitnessed_frame(&database);
+    for &length in value_lengths {
+        write_unwitnessed_frame(&database, length);
+    }
     let snapshot = cluster.machines[PRIMARY].disk.clone_disk();
     drop(database);
     cluster.restart_node(PRIMARY, Some(disk_without_frame));
@@ -620,7 +625,7 @@ fn lose_unwitnessed_frame(follower_count: usize) -> (Cluster, FaultFileSystem) {
 #[test]
 fn snapshot_saves_the_unwitnessed_frame_that_its_original_has_lost_and_rejoins() {
     for (follower_count, restart_count) in [(1, 0), (1, 2), (2, 0), (2, 2)] {
-        let (mut cluster, snapshot) = lose_unwitnessed_frame(follower_count);
+        let (mut cluster, snapshot) = lose_unwitnessed_frames(follower_count, &[10]);
         cluster.set_sync_follower_count(1);
         cluster.wait_for_convergence(FOLLOWER);
         let digest = get_digest(&cluster.get_database(FOLLOWER));
@@ -641,8 +646,30 @@ fn snapshot_saves_the_unwitnessed_frame_that_its_original_has_lost_and_rejoins()
 }
 
 #[test]
+fn snapshot_reseeds_after_it_has_truncated_unwitnessed_frames_that_its_original_has_lost() {
+    let (mut cluster, snapshot) = lose_unwitnessed_frames(1, &[60_000; 8]);
+    cluster.set_sync_follower_count(1);
+    cluster.wait_for_convergence(FOLLOWER);
+    let digest = get_digest(&cluster.get_database(FOLLOWER));
+    cluster.set_reachable(PRIMARY, false);
+    cluster.restart_node(PRIMARY, Some(snapshot));
+    cluster.take_checkpoint(PRIMARY);
+    cluster.wait_until(|cluster| {
+        let database = cluster.get_database(PRIMARY);
+        let log = database.get_log();
+        log.get_start_position().lsn > log.get_writer_witnessed_lsn()
+    });
+
+    cluster.set_reachable(PRIMARY, true);
+
+    cluster.wait_for_primary();
+    cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, FOLLOWER));
+    assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
+}
+
+#[test]
 fn clone_with_an_unwitnessed_frame_that_its_original_has_lost_halts_no_node() {
-    let (mut cluster, snapshot) = lose_unwitnessed_frame(1);
+    let (mut cluster, snapshot) = lose_unwitnessed_frames(1, &[10]);
     let clone_index = cluster.add_machine(snapshot, Some(PRIMARY));
     cluster.start_node(clone_index).unwrap();
     cluster.run_for(Duration::from_secs(5));
@@ -658,7 +685,7 @@ fn clone_with_an_unwitnessed_frame_that_its_original_has_lost_halts_no_node() {
 fn clone_without_a_primary_serves_no_unwitnessed_frame() {
     let mut cluster = create_cluster(2, 0);
     cluster.machines[PRIMARY].is_log_stalled = true;
-    write_unwitnessed_frame(&cluster.get_database(PRIMARY));
+    write_unwitnessed_frame(&cluster.get_database(PRIMARY), 10);
     let snapshot = cluster.machines[PRIMARY].disk.clone_disk();
     let clone_index = cluster.add_machine(snapshot, Some(PRIMARY));
     cluster.start_node(clone_index).unwrap();
