@@ -26,3 +26,7 @@ Even then no election loses the frame, because logs are ranked and fetched by th
 The first version asked for `led_term`, which a clone forgets with its node id. The stored LSN of the election outlasts that.
 
 **Tests.** `snapshot_saves_the_unwitnessed_frame_that_its_original_has_lost_and_rejoins` and `clone_with_an_unwitnessed_frame_that_its_original_has_lost_halts_no_node` both failed before.
+
+**A denser search.** The scenarios of `old-disks` now often begin with a snapshot just before a witness, and a power loss. With that before every second one, 9 of 300 seeds with k = 0 fail without the fix.
+With the fix, 1 of 3,100 failed (50100001426): the snapshot had checkpointed and truncated the recovered frames, so it could not save them, and halted.
+It now re-seeds, as no client has seen them (`snapshot_reseeds_after_it_has_truncated_unwitnessed_frames_that_its_original_has_lost`). To keep them from truncation would hold an erased value in the log of an idle node.

@@ -213,6 +213,7 @@ fn old_and_cloned_disks_violate_no_check() {
         "rollbacks of a voter",
         "rollbacks of an asynchronous follower",
         "rollbacks of an asynchronous primary",
+        "snapshots before a witness",
         "voters emptied and restarted at once",
     ];
     check_seeds(0..100, Settings::from_seed_with_old_disks, &expected_events);

@@ -87,6 +87,9 @@ impl Roles {
 impl FaultInjector {
     /// Lets the cluster converge, runs a random scenario, and lets it converge again.
     pub fn run_old_disk_scenario(&mut self, cluster: &mut Cluster) -> Result {
+        if cluster.world.choose_one_in(4) {
+            self.lose_power_after_snapshot(cluster)?;
+        }
         cluster.check_liveness()?;
         cluster.run_for(ENROLLMENT_TIME)?;
         let Some(roles) = choose_roles(cluster) else {
@@ -280,6 +283,29 @@ impl FaultInjector {
             Some(disk) => disk.clone_disk(),
             None => self.take_snapshot(cluster, index).clone_disk(),
         }
+    }
+
+    /// Takes a snapshot of the primary's disk while a frame lacks its witness, and cuts the power. The
+    /// original may lose that frame, which a later rollback or clone then brings back.
+    fn lose_power_after_snapshot(&mut self, cluster: &mut Cluster) -> Result {
+        const MAX_STEP_COUNT: usize = 2000;
+        let has_unwitnessed_frame = |machine: &Machine| {
+            let database = machine.get_node().and_then(|node| node.get_writable().ok());
+            database.is_some_and(|database| {
+                let log = database.get_log();
+                log.get_synced_position() != log.get_durable_position()
+            })
+        };
+        for _ in 0..MAX_STEP_COUNT {
+            if let Some(index) = cluster.machines.iter().position(has_unwitnessed_frame) {
+                self.take_snapshot(cluster, index);
+                let detail = format_args!("node {index}");
+                (cluster.world).record_event("snapshots before a witness", detail);
+                return cluster.crash_node(index, CrashKind::PowerLoss);
+            }
+            cluster.run_steps(1)?;
+        }
+        Ok(())
     }
 
     /// Saves a block-level snapshot of the disk of a node, unsynced changes included.
