@@ -69,3 +69,37 @@ Any driver that keeps its connection to a promoted follower does that, so the se
 The refusals were not measured under that load. When its readers were stopped instead, the same primary, on the slowest host, reached 140,000 to 164,000 commits/s, so a backlog of 55 s hardly shrank.
 **An overload therefore still costs more per commit than keeping up:** its row cache had 235 to 320 MiB where its predecessor's had had 430, and it missed 12,500 rows per second in place of 7,700.
 Its memtables reach 200 MiB, and its connections hold 39 MB. A smaller share for either was not tried.
+
+## Shared permits made every I/O thread as slow as the slowest
+
+The [third series](peak-hour.md#the-third-series) profiled an overloaded primary on 8 cores. Its rings held only about 30 requests, although all 512 permits were taken, and a typical reply waited 19 ms for its I/O thread.
+All eight I/O threads had the same CPU time to within 0.04 cores. So most permits belonged to tasks in a run queue: a permit is granted before its connection is polled, and a cold one is released only at the next poll.
+With one queue for all threads, the permits collect on the thread that gets the least CPU time, and the others stop. A host that withholds one core then slows all eight.
+
+The variants were switches in one profile-guided binary (`5991ff74`, reverted in `ec4ce563`), on a primary with a backlog of 30 to 60 s, 20 GB of tables and 1,750 MiB. Each ran four times, in turn with the others of its series.
+
+| Series | Variant | Thousand commits/s | Mean | Idle cores | Row cache's capacity, MiB |
+|---|---|---|--:|--:|--:|
+| 8 s each | 512 shared permits, as before | 147, 175, 203, 158 | 171 | 1.3 | 357 |
+| | **64 permits per I/O thread** | 169, 171, 207, 188 | 184 | 0.8 | 314 |
+| | That, and the sequencer pauses while 4,096 frames wait for replay | 142, 156, 187, 157 | 161 | 1.4 | 362 |
+| | The pause, 32 per thread, and 32 requests per ring in place of 8 | 163, 179, 176, 171 | 172 | 1.5 | 396 |
+| 5 s each | 512 shared permits | 124, 159, 157, 147 | 147 | 1.2 | 284 |
+| | **64 per thread** | 153, 160, 183, 185 | 170 | 1.4 | 283 |
+| | 32 per thread | 154, 171, 175, 188 | 172 | 1.0 | 300 |
+| | 64 per thread, and 32 requests per ring | 149, 219, 171, 194 | 183 | 0.9 | 263 |
+| | 32 per thread, and 32 requests per ring | 151, 161, 166, 190 | 167 | 1.2 | 253 |
+
+**Permits per thread gained 8% and 16%,** and were faster in all eight pairs. They cost memory: more commits pass the admission, and wait for replay or for their reply.
+A thread gets at least 64, because the scaler activates the next thread only once one is busy.
+
+| Rejected | Why |
+|---|---|
+| The pause for replay (`500408bb`, reverted in `31d0f53f`) | Replay was up to 140 ms behind, which took about 50 MiB from the row cache. The pause returned that, but left the cores idle whenever replay had been descheduled: 12% fewer commits |
+| 32 requests per ring | 2% more on average, which is within the noise, and a cold commit would wait longer on a primary that keeps up |
+| Nice −10 for the pipeline's threads; nice +5 for all others | 153,000 and 152,000 commits/s against 163,000, with an error of 7,000. **We had guessed that the sequencer binds,** because it was runnable for 90% of the time |
+| One I/O thread pinned to each core | 169,000 against 163,000, and −5,000 ± 5,000 in a second series. Nodes that share a machine would collide |
+| Flushes and merges at nice 0 | No immediate gain in 145 random intervals. After a minute the primary had 25 runs in place of 45, but no larger row cache |
+| Returning the free heap every 60 s in place of every second | +2,000 ± 5,000 |
+
+The last two were measured with `9e9a7140`, which `e3b8f30f` reverts. Intervals of a second or less had an error as large as the effects, because flushes and imports change the rate by a third.
