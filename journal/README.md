@@ -121,6 +121,7 @@ current ones.
 | | [Sanitizers](sanitizers.md) | Which tool checks the unsafe code? |
 | | [Restored fault tests](restored-fault-tests.md) | Which histories had the tests avoided? |
 | Bugs | [Index](index-of-bugs.md), [earlier bugs](bugs.md) | What did the tests find? |
+| | [Bug scripts](bug-scripts.md) | Do the reproductions of the known bugs pass, and which set-ups had to change? |
 | | [Checks and cost of the fixes](cost-of-fixes.md) | What ran on the fixed code, and is it slower? |
 | Limits | [Rollback without followers](limit-rollback-without-followers.md), [stopped clocks](limit-stopped-clocks.md), [spreadsheet keys](limit-spreadsheet-keys.md) | What can a node or a tool not detect? |
 | | [Overload](overload-limits.md), [a starved primary](limit-starved-primary.md), [slow seeds](slow-seeds-and-read-errors.md), [two pauses](unexplained-pauses.md) | What still costs time? |

@@ -72,3 +72,14 @@ The keys of one commit rarely share a prefix, so the restore of the old rows tak
 | 14.6% | 0 of 4 | 8.9 | 61.6 | 16.1 | 31.9 |
 
 No run without the commands was made on that host, so the cause is not isolated. The export, the tail and the expiry follow the purge, which ended at or after the end of the load, so these runs say nothing about them.
+
+At fb233ede, on a quiet 32-core VM, the load ran for 50 s with `--log-max-age 1h`. All commands ended within it: the undo after 7 to 12 s, the purge after 24 to 27 s more, and the export, the tail and the expiry in 2.3 s.
+
+| Layout | Commands | Windows that pass | p99 of the worst window, ms | Slowest commit, ms |
+|---|---|---|---|---|
+| `own-disk` | All | **5, 5 and 5 of 5** | 6.3, 6.3, 6.2 | 22, 20, 17 |
+| `one-machine` | All | 2, 2 and 2 of 5 | 36.9, 18.0, 21.4 | 67, 49, 91 |
+| `one-machine` | None, for 30 s | 2, 2 and 2 of 3 | 16.7, 29.5, 16.1 | 79, 127, 61 |
+
+So the mark is met where the primary has its own disk. Where five nodes share one, the load fails its first window by itself. The commands also fail the third and the fourth window in each run.
+The five purges run then, and write about 200 MB/s together in the third, each at the pace of a merge that has a disk to itself. A slower purge was not tried.
