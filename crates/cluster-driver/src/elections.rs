@@ -34,12 +34,31 @@ impl Elections {
     }
 
     /// Records that the primary of `term` accepts writes. Returns the earlier term whose primary it has
-    /// replaced without its vote, if any.
-    pub fn record_primary(&mut self, term: u64) -> Option<u64> {
+    /// replaced without its vote, if any. That vote may have gone to one of the `inherited_terms` in
+    /// its log, whose primary has accepted no write.
+    pub fn record_primary(&mut self, term: u64, inherited_terms: &[u64]) -> Option<u64> {
         self.terms.entry(term).or_default().1 = true;
         let mut earlier_terms = self.terms.range(..term).rev();
         let (&last_term, &(is_asynchronous, _)) = earlier_terms.find(|(_, state)| state.1)?;
-        let has_vote = self.led_terms.get(&term) >= Some(&last_term);
+        let has_vote = (inherited_terms.iter().chain([&term]))
+            .any(|&later| later > last_term && self.led_terms.get(&later) >= Some(&last_term));
         (is_asynchronous && !has_vote && is_same_generation(last_term, term)).then_some(last_term)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn vote_of_the_last_primary_counts_only_for_a_term_in_the_log() {
+        // The primary of term 2 has voted in term 3, whose primary has accepted no write.
+        for (inherited_terms, expected) in [(&[1, 2, 3][..], None), (&[1, 2], Some(2))] {
+            let mut elections = Elections {
+                led_terms: [(2, 1), (3, 2), (4, 0)].into(),
+                terms: [(2, (true, true)), (3, (false, false))].into(),
+            };
+            assert_eq!(elections.record_primary(4, inherited_terms), expected);
+        }
     }
 }

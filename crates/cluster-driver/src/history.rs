@@ -408,7 +408,9 @@ impl EpochTree {
                 self.check_commits(earlier_index, epoch_index);
             }
             let epoch = self.records[epoch_index].epoch;
-            if let Some(term) = self.elections.record_primary(epoch.term) {
+            let ends = self.list_ends(self.records[epoch_index].previous);
+            let inherited_terms = Vec::from_iter(ends.map(|end| self.get_rank(end).0));
+            if let Some(term) = self.elections.record_primary(epoch.term, &inherited_terms) {
                 let detail = format!("{epoch:?} lacks the vote of the primary of term {term}");
                 self.add_violation(Invariant::LastPrimaryVote, detail);
             }
