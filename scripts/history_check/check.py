@@ -28,6 +28,8 @@ from model import (
 
 MAX_LSN = 1 << 53
 COMPLETE_CONSUMER = "complete"
+CHECKED_WRITES = (b"COMMIT", b"TABLE.EXPIRE", b"TABLE.DROPCOLUMN")
+UNDO_EXCEPTIONS = ((b"EXPIRE", b"manifests"), (b"DELETERANGE", b"manifests"))
 # Each other error, and each ERR that EXPECTED_ERRORS does not match, is a violation.
 EXPECTED_CODES = {
     *("NOREPLY", "UNKNOWN", "READONLY", "LOADING", "TRYAGAIN", "CONFLICT", "COMMITTED"),
@@ -35,6 +37,7 @@ EXPECTED_CODES = {
 }
 EXPECTED_ERRORS = re.compile(
     r"COMMIT.RESOLVE has reported|import .*(not open|aborted)|snapshot .*not open|index.*by_status"
+    r"|column.*note|note.*column"
 )
 
 
@@ -123,6 +126,7 @@ class HistoryCheck:
         self.before_images: dict[int, dict[RowId, Row | None]] = {}
         # The last commit after which the rules of docs/backup.md may restore or skip more rows.
         self.last_undo_exception_lsn = 0
+        self.last_column_drop_lsn = 0
 
     def report_violation(self, kind: str, message: str, exchange: Exchange | None = None) -> None:
         if exchange:
@@ -147,7 +151,7 @@ class HistoryCheck:
         for exchange in sorted(self.exchanges, key=lambda exchange: exchange.send_time):
             request, code = exchange.request, get_error_code(exchange)
             command = request[0]
-            if command in (b"COMMIT", b"TABLE.EXPIRE") or command.startswith(b"USER."):
+            if command in CHECKED_WRITES or command.startswith(b"USER."):
                 self.commits[request[1]].attempts.append(exchange)
             elif command == b"COMMIT.RESOLVE" and not code:
                 self.commits[request[1]].resolves.append(exchange)
@@ -308,9 +312,9 @@ class HistoryCheck:
                 self.report_violation("snapshot_lsn", f"expected LSN {read.context[0]}", read)
 
     def get_operations(self, request: Request) -> list[Operation]:
-        if request[0] == b"TABLE.EXPIRE":
-            table, _, lsn = get_operation_words(request)
-            return [Operation(b"EXPIRE", table, lsn, ())]
+        if request[0].startswith(b"TABLE."):
+            table, *_, argument = get_operation_words(request)
+            return [Operation(request[0].removeprefix(b"TABLE."), table, argument, ())]
         operations = parse_operations(get_operation_words(request))
         if operations[0].name != b"IMPORT":
             return operations
@@ -446,8 +450,17 @@ class HistoryCheck:
         self.counts["imports" if is_import else "commits"] += 1
         if self.feed[lsn].user != first.credential.user:
             self.report_violation("feed_user", f"LSN {lsn} names {self.feed[lsn].user!r}", first)
+        operations = self.get_operations(first.request)
+        if first.request[0] == b"TABLE.DROPCOLUMN":
+            self.counts["dropped columns"] += 1
+            self.last_column_drop_lsn = lsn
+        start_lsn = int(get_operation_words(first.request)[1]) if is_import else lsn
+        if start_lsn < self.last_column_drop_lsn and operations[0].table == b"events":
+            # No reply tells which parts preceded the drop, so the reads must only match the feed.
+            self.counts["imports across a dropped column"] += 1
+            return
         try:
-            expected.run_operations(self.get_operations(first.request))
+            expected.run_operations(operations)
         except ConflictError as error:
             self.report_violation("serializability", f"LSN {lsn}: {error}", first)
             return
@@ -469,7 +482,7 @@ class HistoryCheck:
         if is_import:
             self.counts["imported rows"] += len(expected.changes)
             self.before_images[lsn] = {r: self.database.rows.get(r) for r in expected.changes}
-        if first.request[0] == b"TABLE.EXPIRE" or b"DELETERANGE" in first.request:
+        if any(op[:2] in UNDO_EXCEPTIONS for op in operations):
             self.last_undo_exception_lsn = lsn
 
     def check_undo(self, target_lsn: int, lsn: int, actual: Transaction) -> None:

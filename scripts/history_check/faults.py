@@ -303,7 +303,7 @@ class FaultInjector:
         old_count = node.get_info().get("repaired_file_count")
         paths = sorted((node.data_directory / "store").glob("*.sst"))[:-3]
         damaged_paths = []
-        for path in self.random.sample(paths, min(len(paths), 3)):
+        for path in self.random.sample(paths, min(len(paths), self.random.choice([1, 3, 12]))):
             with contextlib.suppress(FileNotFoundError, ValueError, IndexError):
                 # A start refuses damaged range tombstones, which are at the end of a file.
                 flip_bit(path, offset := self.random.randrange(path.stat().st_size // 2))

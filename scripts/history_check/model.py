@@ -13,9 +13,11 @@ TABLES = {
     b"counters": "n INT",
     b"parcels": PARCEL_COLUMNS,
     b"manifests": PARCEL_COLUMNS,
+    b"events": PARCEL_COLUMNS,
     b"blobs": "data BYTES",
 }
 INDEXED_TABLES = (b"parcels", b"manifests")
+PARCEL_TABLES = (*INDEXED_TABLES, b"events")
 INT_COLUMNS = (b"n", b"grams")
 INDEXES = {
     b"by_depot": (b"depot", b"status"),
@@ -253,6 +255,11 @@ class Transaction:
             if row_id[0] == table and row.version < lsn:
                 self.changes[row_id] = None
 
+    def drop_column(self, table: bytes, column: bytes) -> None:
+        for row_id, (version, columns) in self.database.rows.items():
+            if row_id[0] == table and column in columns:
+                self.changes[row_id] = Row(version, {c: columns[c] for c in columns if c != column})
+
     def run_operations(self, operations: list[Operation]) -> None:
         remaining_operations = iter(operations)
         for name, table, key, arguments in remaining_operations:
@@ -268,6 +275,8 @@ class Transaction:
                 self.delete_range(table, key, arguments[0])
             elif name == b"EXPIRE":
                 self.expire_rows(table, int(key))
+            elif name == b"DROPCOLUMN":
+                self.drop_column(table, key)
             elif name == b"CHECK":
                 version = row.version if row else 0
                 if not (row if arguments[0] == b"*" else version == int(arguments[0])):
@@ -292,6 +301,8 @@ class Transaction:
                 self.delete_range(table, *fields)
             elif name == b"expire":
                 self.expire_rows(table, fields[0])
+            elif name == b"drop_column":
+                self.drop_column(table, fields[0])
             elif name in (b"put", b"merge", b"put_if_absent", b"fill"):
                 operation_name = name.upper().replace(b"_", b"")
                 key, version, pairs = fields
@@ -301,7 +312,7 @@ class Transaction:
         (column,) = INDEXES[UNIQUE_INDEX]
         owners: dict[RowId, bytes] = {}
         for (table, key), row in self.changes.items():
-            if row and (label := row.columns.get(column)):
+            if row and table in INDEXED_TABLES and (label := row.columns.get(column)):
                 options = {b"INDEX": UNIQUE_INDEX, b"EQ": [label]}
                 old_keys = self.database.select_keys(table, options)
                 if owners.setdefault((table, label), key) != key or any(

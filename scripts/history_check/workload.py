@@ -15,7 +15,15 @@ from typing import Any
 
 from check import COMPLETE_CONSUMER, get_reply_lsn
 from history import ADMIN, Connection, Credential, ErrorReply, Recorder, Request, encode_words
-from model import COMPARISONS, INDEXED_TABLES, INDEXES, REBUILT_INDEX, TABLES, UNIQUE_INDEX
+from model import (
+    COMPARISONS,
+    INDEXED_TABLES,
+    INDEXES,
+    PARCEL_TABLES,
+    REBUILT_INDEX,
+    TABLES,
+    UNIQUE_INDEX,
+)
 
 Words = list[Any]
 KEY_COUNT = 24_000
@@ -102,7 +110,7 @@ class Client:
             "status": choice(STATUSES),
             "grams": randrange(-500, 30_000),
             "label": f"L{randrange(choice([40, 100_000]))}",
-            "note": self.random.randbytes(randrange(60)).hex(),
+            "note": self.random.randbytes(randrange(choice([60, 60, 400]))).hex(),
         }
         return [len(columns), *itertools.chain(*[(column, values[column]) for column in columns])]
 
@@ -115,7 +123,7 @@ class Client:
         return [column, self.random.choice(list(COMPARISONS)), self.choose_values([column])[2]]
 
     def choose_operation(self) -> Words:
-        table = "manifests" if self.random.random() < 0.03 else "parcels"
+        table = self.random.choices(["parcels", "events", "manifests"], [20, 12, 1])[0]
         key, draw = self.choose_key(), self.random.random()
         if draw < 0.6:
             names = ["PUT", "MERGE", "INSERT", "UPDATE", "PUTIFABSENT", "FILL"]
@@ -199,7 +207,8 @@ class Client:
                 words += [self.random.choice(["PUT", "MERGE", "PUTIFABSENT"]), table, key, *values]
             elif draw < 0.85:
                 name = self.random.choice(["MERGE", "FILL"])
-                words += [name, table, key, *self.choose_values(["note"])]
+                columns = self.choose_columns() if table == "events" else ["note"]
+                words += [name, table, key, *self.choose_values(columns)]
             else:
                 words += ["DELETE", table, key]
         return words
@@ -222,7 +231,10 @@ class Client:
 
     def run_importer(self) -> None:
         while self.shared.is_running.value:
-            table, has_labels = self.random.choice(INDEXED_TABLES), self.random.random() < 0.3
+            table, has_labels = (
+                self.random.choice([*PARCEL_TABLES, b"events"]),
+                self.random.random() < 0.3,
+            )
             part_count = self.random.randint(1, 30)
             parts = [self.choose_import_part(table.decode(), has_labels) for _ in range(part_count)]
             if self.random.random() < 0.3:
@@ -230,11 +242,6 @@ class Client:
             reply = self.run_import(parts)
             if isinstance(reply, list) and table == b"manifests":
                 self.shared.import_lsn.value = reply[0]
-            if self.random.random() < 0.04:
-                lsn = self.shared.import_lsn.value or 1
-                after = ["AFTER", self.shared.acknowledged_lsn.value]
-                words = ["TABLE.EXPIRE", create_commit_id(), *after, "manifests", "BEFORE", lsn]
-                self.execute_until_final(*words, timeout_s=3)
             time.sleep(self.random.random() * 3)
 
     def run_large_importer(self) -> None:
@@ -260,15 +267,29 @@ class Client:
                 self.connection.execute_pipeline(requests)
                 time.sleep(0.01)
 
-    def run_index_builder(self) -> None:
+    def run_maintenance(self) -> None:
+        """Rebuilds an index, expires rows, drops and adds a column, and purges."""
+        past_lsns: collections.deque[int] = collections.deque(maxlen=25)
         while self.shared.is_running.value:
-            table = self.random.choice(INDEXED_TABLES)
-            self.execute_until_final("INDEX.DROP", create_commit_id(), table, REBUILT_INDEX)
-            self.create_index(table, REBUILT_INDEX)
-            time.sleep(self.random.random() * 6)
+            past_lsns.append(self.shared.acknowledged_lsn.value)
+            table, draw = self.random.choice(PARCEL_TABLES), self.random.random()
+            header = create_commit_id(), "AFTER", past_lsns[-1], table
+            if draw < 0.2:
+                self.execute_until_final("TABLE.EXPIRE", *header, "BEFORE", past_lsns[0])
+            elif draw < 0.25:
+                self.execute_until_final("TABLE.PURGE", table, "PREFIX", "D1/")
+            elif draw < 0.5 and table == b"events":
+                self.execute_until_final("TABLE.DROPCOLUMN", *header, "note")
+                self.execute_until_final("TABLE.ADDCOLUMN", table, "note", "TEXT")
+            elif draw < 0.5:
+                self.execute_until_final("INDEX.DROP", *header, REBUILT_INDEX)
+                self.create_index(table, REBUILT_INDEX)
+            else:
+                Connection(self.random.choice(self.shared.hosts)).execute("DB.CHECKPOINT")
+            time.sleep(self.random.random() * 1.5)
 
     def choose_query(self) -> Words:
-        table, draw = self.random.choice(INDEXED_TABLES), self.random.random()
+        table, draw = self.random.choice(PARCEL_TABLES), self.random.random()
         end = ["REV"] * self.random.randrange(2) + ["LIMIT", self.random.randint(1, 25)]
         if draw < 0.25:
             return ["GET", table, self.choose_key()]
@@ -276,7 +297,7 @@ class Client:
             return ["GET", "blobs", f"b{self.random.randrange(30)}"]
         if draw < 0.35:
             return ["SCAN", "counters", "LIMIT", 100]
-        if draw < 0.5:
+        if draw < 0.5 or table not in INDEXED_TABLES:
             return ["SCAN", table, self.random.choice(["FROM", "BEFORE"]), self.choose_key(), *end]
         if self.random.random() < 0.3:
             end = ["COUNT"]
@@ -459,7 +480,7 @@ def start_load(shared: SharedState, is_large: bool) -> list[multiprocessing.Proc
             "importer0": Client.run_importer,
             "importer1": Client.run_importer,
             "blobs": Client.run_blob_writer,
-            "indexes": Client.run_index_builder,
+            "maintenance": Client.run_maintenance,
             "snapshots": Client.run_snapshot_reader,
         },
         {
