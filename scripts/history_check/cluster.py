@@ -60,11 +60,16 @@ class Node:
         self.volume_lock = threading.Lock()
         self.is_mounted = False
         self.volume.mkdir()
+        self.mac_address = f"02:00:00:00:01:{index:02x}"
+        self.create_network()
+        self.format_volume()
+
+    def create_network(self) -> None:
         run_shell(f"""ip netns add {self.name}
             ip link add {self.name} master hub up type veth peer name eth0 netns {self.name}
             ip -n {self.name} address add {self.host}/24 dev eth0
-            ip -n {self.name} link set eth0 up; ip -n {self.name} link set lo up""")
-        self.format_volume()
+            ip -n {self.name} link set eth0 address {self.mac_address} up
+            ip -n {self.name} link set lo up""")
 
     def mount_volume(self) -> None:
         run_shell(f"mount -o loop,discard {self.image} {self.volume}")
@@ -80,6 +85,18 @@ class Node:
         self.unmount_volume()
         run_shell(f"""rm -f {self.image}; truncate -s 3G {self.image}
             mkfs.ext4 -q -m 0 -J size=16 -N 20000 {self.image}""")
+        self.mount_volume()
+
+    def save_snapshot(self) -> Path:
+        snapshot = self.image.with_suffix(f".{time.monotonic_ns()}.snapshot")
+        self.control_volume(FIFREEZE)
+        run_shell(f"cp --sparse=always {self.image} {snapshot}")
+        self.control_volume(FITHAW)
+        return snapshot
+
+    def restore_snapshot(self, snapshot: Path) -> None:
+        self.unmount_volume()
+        snapshot.replace(self.image)
         self.mount_volume()
 
     def control_volume(self, request: int, argument: int = 0) -> None:
@@ -151,5 +168,7 @@ def cut_power(nodes: list[Node]) -> None:
 
 
 def restore_power(node: Node) -> None:
-    run_shell(f"ip link set {node.name} master hub")
+    """Starts `node` with a new network stack, which has no connection and no packet filter."""
+    run_shell(f"ip link delete {node.name}; ip netns delete {node.name}")
+    node.create_network()
     node.start_process()

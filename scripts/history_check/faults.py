@@ -22,6 +22,7 @@ from cluster import (
     run_shell,
     wait_until,
 )
+from history import Connection
 from workload import Client, SharedState, create_commit_id
 
 RECOVERY_TIMEOUT_S = 90
@@ -32,7 +33,8 @@ TRANSIENT_FAULTS = [
 ]
 # These start on a healthy cluster, and end when it is healthy again.
 EXCLUSIVE_FAULTS = [
-    *("empty_disk", "old_disk", "table_bit", "log_bit", "long_outage", "voter_change", "verify"),
+    *("empty_disk", "old_disk", "forked_disk", "table_bit", "log_bit", "long_outage"),
+    *("voter_change", "verify"),
 ]
 
 
@@ -62,6 +64,7 @@ class FaultInjector:
         self.counts: collections.Counter[str] = collections.Counter()
         self.violations: dict[str, list[str]] = collections.defaultdict(list)
         self.damage_times: dict[str, float] = {}
+        self.damaged_node: Node | None = None
         self.max_recovery_s = 0.0
 
     def log_event(self, message: str) -> None:
@@ -111,7 +114,12 @@ class FaultInjector:
 
     def is_healthy(self) -> bool:
         for node in self.nodes:
-            if (status := node.get_exit_status()) is not None:
+            status = node.get_exit_status()
+            if status == 3 and node is self.damaged_node:
+                # docs/repair.md: a start refuses damaged range tombstones.
+                self.counts["starts that refused a damaged table file"] += 1
+                self.repair_node(node)
+            elif status is not None:
                 raise ClusterFailedError(f"{node.name} has exited with status {status}")
         infos = [node.get_info() for node in self.nodes]
         primaries = [info for info in infos if info.get("role") == "primary"]
@@ -274,39 +282,64 @@ class FaultInjector:
             # The runbook of docs/failover.md, for a quorum that needs the lost voter.
             self.run_tool("member", "remove", old_node_id, "--lost", self.get_address_option())
 
-    def inject_old_disk(self) -> None:
-        node = self.choose_node()
-        self.log_event(f"on {node.name}")
-        snapshot = node.image.with_suffix(".snapshot")
-        node.control_volume(FIFREEZE)
-        run_shell(f"cp --sparse=always {node.image} {snapshot}")
-        node.control_volume(FITHAW)
-        self.sleep_randomly()
-        if self.sync_followers:
-            self.inject_overlapping_fault()
+    def roll_back_disk(self, node: Node, snapshot: Path) -> None:
+        """Leaves `node` without power."""
         self.wait_until_healthy()
         if not self.sync_followers and node is self.find_primary():
             # With k = 0, only the commits that a follower has are promised to survive.
             node.drop_packets([BRIDGE_HOST], [])
             time.sleep(1.5)
         cut_power([node])
-        node.drop_packets([], [])
-        node.unmount_volume()
-        snapshot.replace(node.image)
-        node.mount_volume()
+        node.restore_snapshot(snapshot)
+
+    def inject_old_disk(self) -> None:
+        node = self.choose_node()
+        self.log_event(f"on {node.name}")
+        snapshot = node.save_snapshot()
+        self.sleep_randomly()
+        if self.sync_followers:
+            self.inject_overlapping_fault()
+        self.roll_back_disk(node, snapshot)
+        restore_power(node)
+        self.inject_overlapping_fault()
+
+    def inject_forked_disk(self) -> None:
+        """The primary returns from a snapshot with frames that its original has lost unsynced."""
+        node = self.find_primary() or self.choose_node()
+        self.log_event(f"on {node.name}")
+        connection = Connection(node.host, timeout_s=0.5)
+        connection.execute("PING")
+        node.drop_packets([BRIDGE_HOST, *self.shared.hosts], [])
+        snapshot = node.save_snapshot()
+        run_shell(f"cp --sparse=always {snapshot} {snapshot}.original")
+        connection.execute("COMMIT", "-", "PUT", "filler", "forked", 1, "data", time.time())
+        cut_power([node])
+        segments = {path: path.read_bytes() for path in node.data_directory.glob("wal/*.wal")}
+        node.restore_snapshot(Path(f"{snapshot}.original"))
+        restore_power(node)
+        self.sleep_randomly()
+        self.inject_overlapping_fault()
+        self.wait_until_healthy()
+        # With k = 0, a primary whose disk lacks its last term waits for an operator.
+        while not self.sync_followers and node is self.find_primary():
+            self.inject_fault_without_wait("switchover")
+            self.wait_until_healthy()
+        self.roll_back_disk(node, snapshot)
+        for path, data in segments.items():
+            if path.exists():
+                path.write_bytes(data)
         restore_power(node)
         self.inject_overlapping_fault()
 
     def inject_table_bit(self) -> None:
-        node = self.choose_node()
+        node = self.damaged_node = self.choose_node()
         self.damage_times.setdefault(node.host, time.monotonic())
         old_count = node.get_info().get("repaired_file_count")
         paths = sorted((node.data_directory / "store").glob("*.sst"))[:-3]
         damaged_paths = []
         for path in self.random.sample(paths, min(len(paths), self.random.choice([1, 3, 12]))):
             with contextlib.suppress(FileNotFoundError, ValueError, IndexError):
-                # A start refuses damaged range tombstones, which are at the end of a file.
-                flip_bit(path, offset := self.random.randrange(path.stat().st_size // 2))
+                flip_bit(path, offset := self.random.randrange(path.stat().st_size))
                 damaged_paths.append(path)
                 self.log_event(f"flipped a bit at {offset} of {path}")
 
@@ -347,6 +380,9 @@ class FaultInjector:
             if checkpoint_lsn < lsn:
                 self.violations["log_damage"].append(f"{node.name} starts despite LSN {lsn}")
             node.stop_process()
+        self.repair_node(node)
+
+    def repair_node(self, node: Node) -> None:
         for _ in range(5):
             arguments = "repair", "--data-dir", node.data_directory, self.get_address_option()
             status, output = self.run_tool(*arguments)
@@ -387,15 +423,24 @@ class FaultInjector:
 
     def check_erasure(self, is_running: Callable[[], bool]) -> None:
         """Deletes a value and purges it. No node may have it in `store` after exit status 0."""
-        client, value, key = Client("eraser", self.shared, None), os.urandom(48), create_commit_id()
+        client, key = Client("eraser", self.shared, None), create_commit_id()
+        # An index would escape the bytes 0 and 1.
+        value = bytes(random.sample(range(2, 256), 48))
+        client.execute_until_final("INDEX.CREATE", "-", "erased", "by_data", 1, "data")
         # The second row keeps the file alive, so that only the purge removes the value.
         puts = ["PUT", "erased", key, 1, "data", value, "PUT", "erased", f"{key}+", 1, "data", 1]
-        client.execute_until_final("COMMIT", create_commit_id(), *puts)
+        client.execute_until_final("COMMIT", key, *puts, "RETURN", "erased", key, 1, "data")
         client.execute_until_final("DB.CHECKPOINT")
         was_stored = any(self.find_stored_value(value))
-        client.execute_until_final("COMMIT", create_commit_id(), "DELETE", "erased", key)
+        deletion = random.choice(
+            [("DELETE", "erased", key), ("DELETERANGE", "erased", key, f"{key}!")]
+        )
+        client.execute_until_final("COMMIT", create_commit_id(), *deletion)
         while is_running():
-            if self.run_tool("purge", "erased", "--timeout=90s", self.get_address_option())[0] == 0:
+            if (
+                self.run_tool("purge", "erased", "--timeout=100s", self.get_address_option())[0]
+                == 0
+            ):
                 self.counts["purges of a value that was found before"] += was_stored
                 for path in self.find_stored_value(value):
                     self.violations["erasure"].append(f"{path} has the value after the purge")
@@ -406,5 +451,5 @@ class FaultInjector:
         paths = []
         for node in self.nodes:
             with node.volume_lock, contextlib.suppress(OSError):
-                paths += [str(p) for p, _ in find_bytes(node.data_directory / "store", value)]
+                paths += [str(p) for p, _ in find_bytes(node.data_directory / "store", value[8:])]
         return paths

@@ -49,6 +49,7 @@ NODE_OPTIONS = [
 LOG_EVENTS = {
     "elections": "won the election",
     "seeds": "switched to the seed",
+    "rejoins that saved frames": "diverged/",
     "online repairs": "repaired damaged table files",
 }
 
@@ -212,6 +213,9 @@ class Run:
             thread.start()
         try:
             self.inject_faults()
+        except BaseException:
+            shared.is_aborted.value = True
+            raise
         finally:
             shared.is_running.value = False
             for process in clients:

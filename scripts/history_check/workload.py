@@ -46,6 +46,7 @@ class SharedState:
         self.is_running = multiprocessing.RawValue("b", True)
         self.is_feed_running = multiprocessing.RawValue("b", True)
         self.is_flooding = multiprocessing.RawValue("b", False)
+        self.is_aborted = multiprocessing.RawValue("b", False)
         self.has_failed = multiprocessing.RawValue("b", False)
 
 
@@ -83,7 +84,9 @@ class Client:
 
     def execute_until_final(self, *words: Any, timeout_s: float = 150) -> Any:
         deadline = time.monotonic() + timeout_s
-        while is_retried(reply := self.connection.execute(*words)) and time.monotonic() < deadline:
+        while is_retried(reply := self.connection.execute(*words)):
+            if time.monotonic() > deadline or self.shared.is_aborted.value:
+                break
             self.switch_host(reply)
         return reply
 
@@ -223,6 +226,7 @@ class Client:
                 break
             time.sleep(self.random.random() * 0.05)
         else:
+            time.sleep(3 * self.random.random() ** 3)
             request = self.build_commit(["IMPORT", import_id, len(parts)])
             self.note_reply(reply := self.execute_until_final(*request, timeout_s=10))
         if isinstance(reply, ErrorReply):
@@ -392,6 +396,8 @@ class Client:
                     self.run_user_command("USER.GRANT", name, "READ", "counters")
                     self.run_user_command("USER.GRANT", name, "WRITE", "counters")
                 while not credential:
+                    if self.shared.is_aborted.value:
+                        return
                     credential = self.run_user_command("USER.ROTATE", name)
                 credentials[name] = credential
             time.sleep(self.random.random() * 0.1)
