@@ -28,7 +28,8 @@ from model import (
 
 MAX_LSN = 1 << 53
 COMPLETE_CONSUMER = "complete"
-CHECKED_WRITES = (b"COMMIT", b"TABLE.EXPIRE", b"TABLE.DROPCOLUMN")
+COLUMN_CHANGES = (b"TABLE.DROPCOLUMN", b"TABLE.RENAMECOLUMN")
+CHECKED_WRITES = (b"COMMIT", b"TABLE.EXPIRE", *COLUMN_CHANGES)
 UNDO_EXCEPTIONS = ((b"EXPIRE", b"manifests"), (b"DELETERANGE", b"manifests"))
 # Each other error, and each ERR that EXPECTED_ERRORS does not match, is a violation.
 EXPECTED_CODES = {
@@ -126,7 +127,7 @@ class HistoryCheck:
         self.before_images: dict[int, dict[RowId, Row | None]] = {}
         # The last commit after which the rules of docs/backup.md may restore or skip more rows.
         self.last_undo_exception_lsn = 0
-        self.last_column_drop_lsn = 0
+        self.last_column_change_lsn = 0
 
     def report_violation(self, kind: str, message: str, exchange: Exchange | None = None) -> None:
         if exchange:
@@ -313,8 +314,8 @@ class HistoryCheck:
 
     def get_operations(self, request: Request) -> list[Operation]:
         if request[0].startswith(b"TABLE."):
-            table, *_, argument = get_operation_words(request)
-            return [Operation(request[0].removeprefix(b"TABLE."), table, argument, ())]
+            table, key, *arguments = [w for w in get_operation_words(request) if w != b"BEFORE"]
+            return [Operation(request[0].removeprefix(b"TABLE."), table, key, arguments)]
         operations = parse_operations(get_operation_words(request))
         if operations[0].name != b"IMPORT":
             return operations
@@ -451,13 +452,13 @@ class HistoryCheck:
         if self.feed[lsn].user != first.credential.user:
             self.report_violation("feed_user", f"LSN {lsn} names {self.feed[lsn].user!r}", first)
         operations = self.get_operations(first.request)
-        if first.request[0] == b"TABLE.DROPCOLUMN":
-            self.counts["dropped columns"] += 1
-            self.last_column_drop_lsn = lsn
+        if first.request[0] in COLUMN_CHANGES:
+            self.counts["column changes"] += 1
+            self.last_column_change_lsn = lsn
         start_lsn = int(get_operation_words(first.request)[1]) if is_import else lsn
-        if start_lsn < self.last_column_drop_lsn and operations[0].table == b"events":
-            # No reply tells which parts preceded the drop, so the reads must only match the feed.
-            self.counts["imports across a dropped column"] += 1
+        if start_lsn < self.last_column_change_lsn and operations[0].table == b"events":
+            # No reply tells which parts preceded the change, so reads must only match the feed.
+            self.counts["imports across a column change"] += 1
             return
         try:
             expected.run_operations(operations)

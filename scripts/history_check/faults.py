@@ -408,6 +408,13 @@ class FaultInjector:
 
     def inject_verify(self) -> None:
         status, output = self.run_tool("verify", self.get_address_option())
+        # A digest can be the first to read a flipped bit, whose repair then starts.
+        for _ in range(12):
+            match = re.search(r"([\d.]+):\d+ has no digest: CORRUPT .*checksum", output)
+            if not match or match[1] not in self.damage_times:
+                break
+            self.wait_until_healthy()
+            status, output = self.run_tool("verify", self.get_address_option())
         if status:
             self.violations["verify"].append(output)
 

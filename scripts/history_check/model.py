@@ -255,10 +255,12 @@ class Transaction:
             if row_id[0] == table and row.version < lsn:
                 self.changes[row_id] = None
 
-    def drop_column(self, table: bytes, column: bytes) -> None:
+    def rename_column(self, table: bytes, column: bytes, new_name: bytes | None = None) -> None:
+        """Drops the column if `new_name` is None."""
         for row_id, (version, columns) in self.database.rows.items():
             if row_id[0] == table and column in columns:
-                self.changes[row_id] = Row(version, {c: columns[c] for c in columns if c != column})
+                pairs = [(new_name if c == column else c, value) for c, value in columns.items()]
+                self.changes[row_id] = Row(version, {c: value for c, value in pairs if c})
 
     def run_operations(self, operations: list[Operation]) -> None:
         remaining_operations = iter(operations)
@@ -275,8 +277,8 @@ class Transaction:
                 self.delete_range(table, key, arguments[0])
             elif name == b"EXPIRE":
                 self.expire_rows(table, int(key))
-            elif name == b"DROPCOLUMN":
-                self.drop_column(table, key)
+            elif name in (b"DROPCOLUMN", b"RENAMECOLUMN"):
+                self.rename_column(table, key, *arguments)
             elif name == b"CHECK":
                 version = row.version if row else 0
                 if not (row if arguments[0] == b"*" else version == int(arguments[0])):
@@ -301,8 +303,8 @@ class Transaction:
                 self.delete_range(table, *fields)
             elif name == b"expire":
                 self.expire_rows(table, fields[0])
-            elif name == b"drop_column":
-                self.drop_column(table, fields[0])
+            elif name in (b"drop_column", b"rename_column"):
+                self.rename_column(table, *fields)
             elif name in (b"put", b"merge", b"put_if_absent", b"fill"):
                 operation_name = name.upper().replace(b"_", b"")
                 key, version, pairs = fields

@@ -23,7 +23,7 @@ import traceback
 from collections.abc import Callable
 from pathlib import Path
 
-from check import HistoryCheck, NoVerdictError
+from check import MAX_LSN, HistoryCheck, NoVerdictError
 from cluster import ENVIRONMENT, Node, create_bridge, get_host, wait_until
 from faults import EXCLUSIVE_FAULTS, TRANSIENT_FAULTS, ClusterFailedError, FaultInjector
 from history import (
@@ -223,16 +223,16 @@ class Run:
             client = Client("last", shared, self.recorder)
             for thread in threads:
                 thread.join()
-            reply = client.execute_until_final(*client.build_commit([]), timeout_s=20)
-            last_lsn = reply[0] if isinstance(reply, list) else shared.acknowledged_lsn.value
+            reply = client.execute_until_final("COMMIT", "last", "INCR", "counters", "last", "n", 1)
+            last_lsn = reply if isinstance(reply, int) else MAX_LSN
             is_feed_complete = wait_until(lambda: shared.feed_lsn.value >= last_lsn, 30)
             shared.is_feed_running.value = False
             consumer.join()
         if not is_feed_complete:
             raise NoVerdictError(f"the feed ends at {shared.feed_lsn.value}, before {last_lsn}")
+        injector.inject_verify()
         for host in shared.hosts:
             read_all_rows(host, self.recorder, last_lsn)
-        injector.inject_verify()
         self.check_restores(last_lsn)
 
     def check_processes(self) -> None:
@@ -299,7 +299,7 @@ def main() -> int:
     violations = result["violations"] | check.violations
     print("COUNTS", json.dumps(result["counts"] | check.counts, sort_keys=True))
     for kind, messages in violations.items():
-        print(f"VIOLATION {kind}: {len(messages)}", *messages[:3], sep="\n  ")
+        print(f"VIOLATION {kind}: {len(messages)}", *[m[:900] for m in messages[:3]], sep="\n  ")
     for error in result["errors"]:
         print("NO VERDICT", error)
     status = 2 if result["errors"] else 1 if violations else 0

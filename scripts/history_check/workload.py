@@ -272,7 +272,7 @@ class Client:
                 time.sleep(0.01)
 
     def run_maintenance(self) -> None:
-        """Rebuilds an index, expires rows, drops and adds a column, and purges."""
+        """Rebuilds an index, expires rows, renames and drops a column, and purges."""
         past_lsns: collections.deque[int] = collections.deque(maxlen=25)
         while self.shared.is_running.value:
             past_lsns.append(self.shared.acknowledged_lsn.value)
@@ -282,7 +282,13 @@ class Client:
                 self.execute_until_final("TABLE.EXPIRE", *header, "BEFORE", past_lsns[0])
             elif draw < 0.25:
                 self.execute_until_final("TABLE.PURGE", table, "PREFIX", "D1/")
-            elif draw < 0.5 and table == b"events":
+            elif draw < 0.35 and table == b"events":
+                self.execute_until_final("TABLE.RENAMECOLUMN", *header, "note", "memo")
+                time.sleep(self.random.random() * 0.3)
+                self.execute_until_final(
+                    "TABLE.RENAMECOLUMN", create_commit_id(), table, "memo", "note"
+                )
+            elif draw < 0.55 and table == b"events":
                 self.execute_until_final("TABLE.DROPCOLUMN", *header, "note")
                 self.execute_until_final("TABLE.ADDCOLUMN", table, "note", "TEXT")
             elif draw < 0.5:
