@@ -34,7 +34,7 @@ TRANSIENT_FAULTS = [
 # These start on a healthy cluster, and end when it is healthy again.
 EXCLUSIVE_FAULTS = [
     *("empty_disk", "old_disk", "forked_disk", "table_bit", "log_bit", "long_outage"),
-    *("voter_change", "verify"),
+    *("cloned_disk", "voter_change", "verify"),
 ]
 
 
@@ -301,6 +301,26 @@ class FaultInjector:
             self.inject_overlapping_fault()
         self.roll_back_disk(node, snapshot)
         restore_power(node)
+        self.inject_overlapping_fault()
+
+    def inject_cloned_disk(self) -> None:
+        """A node without a vote starts from a snapshot of another, beside the original."""
+        original, primary = self.choose_node(), self.find_primary() or self.nodes[0]
+        voters = str([value for name, value in primary.get_info().items() if "voter" in name])
+        nodes = [node for node in self.nodes if node.address not in voters and node is not original]
+        if not nodes or not self.sync_followers:
+            self.counts["clones without a spare node"] += 1
+            return
+        self.log_event(f"of {original.name} on {nodes[0].name}")
+        snapshot = original.save_snapshot()
+        cut_power(nodes[:1])
+        nodes[0].restore_snapshot(snapshot)
+        self.sleep_randomly()
+        if self.random.random() < 0.5:
+            original.drop_packets(self.shared.hosts, self.shared.hosts)
+        restore_power(nodes[0])
+        self.sleep_randomly()
+        original.drop_packets([], [])
         self.inject_overlapping_fault()
 
     def inject_forked_disk(self) -> None:
