@@ -112,6 +112,7 @@ current ones.
 | | [Failover model](failover-model.md) | What does the exhaustive search cover, and what did it find? |
 | | [Long runs](fault-test-results.md) | What have the fault tools found? |
 | | [History checker](history-checker.md) | How is the binary checked from outside? |
+| | [The final check](final-check.md) | Do the promises of 0.3.0 hold under faults, and which were not checked? |
 | | [Verification](verification.md) | What did an independent check of failover and of the tests find? |
 | | [Release checks](release-checks.md) | Can a newcomer install, operate and upgrade it from the documents? |
 | | [Load generator](load-generator.md) | How is load generated and checked cheaply? |

@@ -205,7 +205,8 @@ class Client:
             key, draw = self.choose_key(), self.random.random()
             values = self.choose_values(["depot", "status", "grams", "note"])
             if has_labels and draw < 0.1:
-                words += ["PUT", table, key, 1, "label", f"I{self.random.randrange(30_000)}"]
+                name = self.random.choice(["PUT", "MERGE", "FILL", "PUTIFABSENT"])
+                words += [name, table, key, 1, "label", f"I{self.random.randrange(100_000)}"]
             elif draw < 0.75:
                 words += [self.random.choice(["PUT", "MERGE", "PUTIFABSENT"]), table, key, *values]
             elif draw < 0.85:
