@@ -62,7 +62,7 @@ pub struct ExportOptions {
     #[arg(long)]
     row_versions: bool,
     /// The number of key ranges that are read at once. Fewer put less load on the node.
-    #[arg(long, value_name = "COUNT", default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..=32))]
+    #[arg(long, value_name = "COUNT", default_value_t = 16, value_parser = clap::value_parser!(u8).range(1..=32))]
     connections: u8,
     #[command(flatten)]
     csv: CsvOptions,
