@@ -152,13 +152,6 @@ impl Table {
             .get_or_init(|| (0..self.columns.len()).filter(is_dropped).collect())
     }
 
-    /// Returns the ids of the columns that were dropped before `lsn`, in ascending order.
-    pub(crate) fn list_ids_dropped_before(&self, lsn: Lsn) -> Vec<ColumnId> {
-        let ids = self.get_dropped_ids().iter().copied();
-        ids.filter(|&id| self.columns[id].dropped_lsn < Some(lsn))
-            .collect()
-    }
-
     pub(crate) fn find_column_added_after(&self, lsn: Lsn) -> Option<&Column> {
         let mut columns = self.iter_columns();
         columns.find_map(|(id, column)| (self.columns[id].added_lsn > lsn).then_some(column))

@@ -23,6 +23,7 @@ use crate::format::operand::Operand;
 use crate::format::patch::decode_patch;
 use crate::format::payload::{ChainSummary, MAX_IMPORT_CHUNK_BYTES, Payload};
 use crate::format::record::Record;
+use crate::format::row::decode_row;
 use crate::pipeline::LOG_OFFSET_TOLERANCE_BYTES;
 use crate::replay::MAX_STAGING_BACKLOG_BYTES;
 
@@ -53,6 +54,7 @@ pub struct ImportPart {
     entries_version: Lsn,
     tables: BTreeSet<TableId>,
     tables_with_operands: BTreeSet<TableId>,
+    filled_columns: BTreeSet<(TableId, ColumnId)>,
     pub(crate) inserts: PartInserts,
     access: Option<Arc<Access>>,
 }
@@ -80,6 +82,7 @@ impl ImportPart {
         let (mut records, mut row, mut row_count, mut tables) =
             (Vec::new(), Vec::new(), 0, BTreeSet::new());
         let (mut tables_with_operands, mut inserts) = (BTreeSet::new(), PartInserts::default());
+        let mut filled_columns = BTreeSet::new();
         while !operations.is_empty() {
             let Operation {
                 table: table_name,
@@ -109,7 +112,7 @@ impl ImportPart {
                     return Ok(());
                 }
                 row.clear();
-                let value = encode_imported_value(table, action, &mut row)?;
+                let value = encode_imported_value(table, action, &mut row, &mut filled_columns)?;
                 if value.is_operand() && tables_with_operands.insert(table.id) {
                     check_operands_are_allowed(catalog, table.id)?;
                 }
@@ -133,6 +136,7 @@ impl ImportPart {
             records,
             tables,
             tables_with_operands,
+            filled_columns,
             inserts: PartInserts::default(),
             access,
         };
@@ -178,11 +182,12 @@ fn check_operands_are_allowed(catalog: &Catalog, table: TableId) -> Result<(), E
     }
 }
 
-/// Encodes the effect of `action` into the empty `buffer`.
+/// Encodes the effect of `action` into the empty `buffer`, and adds the columns of a `FILL` to `filled_columns`.
 fn encode_imported_value<'a>(
     table: &Table,
     action: RowAction<'_>,
     buffer: &'a mut Vec<u8>,
+    filled_columns: &mut BTreeSet<(TableId, ColumnId)>,
 ) -> Result<EntryValue<&'a [u8]>, Error> {
     Ok(match action {
         RowAction::Put(pairs) | RowAction::Insert(pairs) => {
@@ -205,7 +210,9 @@ fn encode_imported_value<'a>(
         RowAction::Fill(pairs) => {
             check_merged_lengths(pairs.clone(), "FILL")?;
             Operand::Fill { fill: &[] }.encode(buffer);
+            let start = buffer.len();
             encode_partial_row(table, pairs, buffer)?;
+            filled_columns.extend(decode_row(&buffer[start..]).map(|(id, _)| (table.id, id)));
             EntryValue::Merge(buffer)
         }
         RowAction::Delete => EntryValue::Delete,
@@ -246,6 +253,9 @@ struct OpenImport {
     part_fingerprints: Vec<u64>,
     tables: BTreeSet<TableId>,
     tables_with_operands: BTreeSet<TableId>,
+    /// None of them is dropped. A `FILL` changes the version of a row if its column is null, which
+    /// neither a consumer of the feed nor a node that has purged the column could tell.
+    filled_columns: BTreeSet<(TableId, ColumnId)>,
     last_part_time: Duration,
     /// The reply to the last request for the import waits until this LSN is applied.
     reply_lsn: Lsn,
@@ -306,6 +316,12 @@ impl OpenImports {
         imports.find_map(|(&id, import)| import.tables_with_operands.contains(&table).then_some(id))
     }
 
+    /// Returns the id of an import that has a `FILL` of `column`.
+    pub fn find_filling_import(&self, column: (TableId, ColumnId)) -> Option<Lsn> {
+        let mut imports = self.imports.iter();
+        imports.find_map(|(&id, import)| import.filled_columns.contains(&column).then_some(id))
+    }
+
     pub fn has_queued_parts(&self) -> bool {
         !self.queue.is_empty()
     }
@@ -341,6 +357,7 @@ impl OpenImports {
             part_fingerprints: Vec::new(),
             tables: BTreeSet::new(),
             tables_with_operands: BTreeSet::new(),
+            filled_columns: BTreeSet::new(),
             last_part_time: now,
             reply_lsn: import_id,
             has_new_request: false,
@@ -418,6 +435,12 @@ impl OpenImports {
             {
                 return reject("writes to a dropped table");
             }
+            None if part.filled_columns.iter().any(|(table, column)| {
+                (catalog.get_table(*table)).is_some_and(|it| it.get_dropped_ids().contains(column))
+            }) =>
+            {
+                return reject("fills a dropped column");
+            }
             None => {
                 for table in part.tables.iter().filter_map(|&id| catalog.get_table(id)) {
                     table.check_import_names(import_id)?;
@@ -447,6 +470,7 @@ impl OpenImports {
                     .tables_with_operands
                     .extend(&part.tables_with_operands);
                 import.tables.extend(&part.tables);
+                import.filled_columns.extend(&part.filled_columns);
             }
         }
         import.reply_lsn = Lsn::MAX;

@@ -227,11 +227,6 @@ impl Replayer {
         oldest_import.map_or(self.get_checkpoint_position(), |import| import.previous)
     }
 
-    /// Returns the id of the oldest open import.
-    pub fn find_oldest_import(&self) -> Option<Lsn> {
-        self.imports.keys().next().copied()
-    }
-
     /// As [`Self::prepare_publication`], but publishing also starts a checkpoint of that state.
     pub fn prepare_checkpoint(&mut self) -> Publication<Catalog> {
         let mut state = self.state.clone();

@@ -1,7 +1,6 @@
 //! Removes the dropped columns from a peer's rows. This node may have purged them, and the peer not yet.
 
 use waybill_store::TableId;
-use waybill_wal::Lsn;
 
 use super::messages::Row;
 use crate::ColumnId;
@@ -16,12 +15,9 @@ pub(super) struct PurgeFilter {
 impl PurgeFilter {
     /// Returns the filter for the rows of `table_id` in the current state of `replayer`.
     pub fn new(replayer: &Replayer, table_id: TableId) -> Self {
-        // An older import can `FILL` a dropped column, which must have the same effect on all nodes.
-        // No purge of that column is logged while such an import is open.
-        let end_lsn = replayer.find_oldest_import().unwrap_or(Lsn::MAX);
         let table = replayer.get_state().catalog.get_table(table_id);
         Self {
-            column_ids: table.map_or_else(Vec::new, |it| it.list_ids_dropped_before(end_lsn)),
+            column_ids: table.map_or_else(Vec::new, |it| it.get_dropped_ids().to_vec()),
         }
     }
 

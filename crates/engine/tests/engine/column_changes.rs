@@ -91,6 +91,29 @@ fn open_import_follows_a_rename_and_a_drop() {
 }
 
 #[test]
+fn drop_waits_for_an_import_that_fills_the_column() {
+    let primary = Primary::create();
+    primary.commit("COMMIT - PUT t a 0");
+    let import_id = primary.stage_import("FILL t a 1 n 2");
+    let reply = primary.execute("TABLE.DROPCOLUMN - t n");
+    let expected = format!("TRYAGAIN the open import {import_id} fills the column");
+    assert!(reply.starts_with(&expected), "{reply}");
+    primary.commit("TABLE.DROPCOLUMN - t s");
+    primary.commit(&format!("COMMIT - IMPORT {import_id} 1"));
+    assert_eq!(primary.list_rows(), ["a=2"]);
+    primary.commit("TABLE.DROPCOLUMN - t n");
+}
+
+#[test]
+fn part_is_refused_if_its_filled_column_is_dropped_while_it_waits() {
+    let primary = Primary::create();
+    let import_id = primary.stage_import("PUT t a 1 n 1");
+    let part = primary.prepare(&format!("IMPORT.PART {import_id} 1 FILL t a 1 s x"));
+    primary.commit("TABLE.DROPCOLUMN - t s");
+    assert!(primary.finish(part).ends_with("fills a dropped column"));
+}
+
+#[test]
 fn part_is_refused_if_its_name_has_moved_and_is_gone_again() {
     let primary = Primary::create();
     let import_id = primary.stage_import("PUT t a 1 n 1");

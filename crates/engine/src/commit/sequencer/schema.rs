@@ -55,6 +55,14 @@ impl Sequencer {
                 );
                 return Err(Error::new(ErrorCode::TryAgain, message));
             }
+            SchemaChange::DropColumn(table, column)
+                if let Some(import_id) = self.imports.find_filling_import((table, column)) =>
+            {
+                let message = format_args!(
+                    "the open import {import_id} fills the column; it must commit or abort before the column can be dropped"
+                );
+                return Err(Error::new(ErrorCode::TryAgain, message));
+            }
             SchemaChange::DropTable(table) => {
                 self.imports.abort_imports_into(&mut self.builder, table);
             }
@@ -73,7 +81,7 @@ impl Sequencer {
     }
 
     fn prepare_purge(&mut self, input: &SequencerInput<'_>, id: TableId) -> Result<(), Error> {
-        // Its `FILL` of a dropped column would change a version only on the nodes that have purged that.
+        // Its commit would put those values into the files after the purge.
         if let Some(import_id) = self.imports.find_oldest_import()
             && let Some(table) = self.catalog.get_table(id)
             && !table.get_dropped_ids().is_empty()

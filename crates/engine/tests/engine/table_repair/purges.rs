@@ -79,9 +79,10 @@ fn purged_column_does_not_return_and_an_open_import_fills_alike_on_all_nodes() {
     (0..2).for_each(|index| cluster.take_checkpoint(index));
     primary.commit("TABLE.DROPCOLUMN - t phone");
     purge_primary(&cluster);
-    // This changes the version of the row only on a node that has lost the value of `n`.
+    // This changes the version of the row only on a node that has lost the value of `n`, so `n` must stay.
     let import_id = primary.stage_import(&format!("FILL t {key} 1 n 2"));
-    primary.commit("TABLE.DROPCOLUMN - t n");
+    let reply = primary.execute("TABLE.DROPCOLUMN - t n");
+    assert!(reply.starts_with("TRYAGAIN"), "{reply}");
     assert!(find_files(&cluster, PRIMARY, "purged").is_empty());
 
     repair_primary(&cluster, "kept");
@@ -89,6 +90,7 @@ fn purged_column_does_not_return_and_an_open_import_fills_alike_on_all_nodes() {
     assert!(!find_files(&cluster, FOLLOWER, "purged").is_empty());
     assert!(find_files(&cluster, PRIMARY, "purged").is_empty());
     primary.commit(&format!("COMMIT - IMPORT {import_id} 1"));
+    primary.commit("TABLE.DROPCOLUMN - t n");
     cluster.assert_equal_digests();
     purge_primary(&cluster);
     cluster.run_until_idle();
