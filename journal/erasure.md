@@ -14,8 +14,8 @@ Each of these would have outlived a plain "merge all runs".
 | `manifest.base` | It has sampled keys, and an index's keys are values | Removed at the end |
 | Stale index entries | A sweep only samples rows that are not in memory | A new accuracy forces one complete sweep. At first each purge restarted that sweep, so one purge a second let none of them end (a tester found it); now a running sweep ends for the earlier commands. Dropping them locally would have given the nodes different entries |
 | Returned values of commit ids | Ids age only while commits are acknowledged, so never on an idle database | The purge waits for their expiry. `waybill purge` sends empty commits; the server sending them would have weakened the promise to clients that are cut off. At first each later purge moved that wait, so purges within the retention of each other never ended (a tester found it). Now they form batches. Serving each command as soon as its ids expire would rewrite all returned values 64 times per retention |
-| Dropped columns | No merge filters them | The purge does. An open import's `FILL` of such a column would then change a version on some nodes only, so the command waits for older imports |
-| A repair from a peer that has not purged | It copies whole stored rows | The repair removes dropped columns from them. It keeps those that an older open import may `FILL`, for the reason above; no purge of those is logged yet. I also expected returned values to come back and wrote a filter, but its test passed without it: a lost range lies within a file's keys, and the purged ones are all lower |
+| Dropped columns | No merge filters them | The purge does. An open import could bring their values back, so the command waits for older imports |
+| A repair from a peer that has not purged | It copies whole stored rows | The repair removes dropped columns from them. At first it kept those that an open import might `FILL`, until [such a drop was refused](bug-feed-hides-fill-of-dropped-column.md). I also expected returned values to come back and wrote a filter, but its test passed without it: a lost range lies within a file's keys, and the purged ones are all lower |
 | Recycled log segments | The old frames stay behind the new ones | No recycling with `--log-max-age` |
 
 The cache's warm-up lists are only in memory. One guess was wrong: that the checkpoints of an idle database keep replacing each other, so that none becomes older than `--keep-time`. I changed the retention for it,

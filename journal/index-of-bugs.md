@@ -69,6 +69,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [`export` and `tail` failed if a connection was lost during `SNAPSHOT.CLOSE`](bug-failed-snapshot-close-ends-command.md)
 - [A failed switchover left an asynchronous cluster without a primary](bug-failed-switchover-leaves-no-primary.md)
 - [A feed from `NOW` skipped commits](bug-feed-from-now-skips-commits.md)
+- [The feed hid the fill of a dropped column](bug-feed-hides-fill-of-dropped-column.md)
 - [A new feed got `TRUNCATED` after a large aborted import](bug-feed-truncated-after-aborted-import.md)
 - [A file applied twice under one run id](bug-file-applies-twice.md)
 - [The check for deleted segments raced with a cut of the log](bug-file-check-races-with-cut.md)
