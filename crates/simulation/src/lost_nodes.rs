@@ -144,6 +144,16 @@ impl Cluster {
         {
             waits.insert(WaitKind::NewFollower, lost_ids);
         }
+        // A running copy has asked for frames under a new id, which it takes once it is accepted.
+        if let Some(lost_ids) = waits.get_mut(&WaitKind::Followers) {
+            let machines = self.machines.iter().filter(|it| nodes.0[it.index].is_copy);
+            for node in machines.filter_map(Machine::get_node) {
+                let node_id = node.get_follower_peer().node_id;
+                if nodes.0.iter().all(|state| state.peer.node_id != node_id) {
+                    lost_ids.remove(&node_id);
+                }
+            }
+        }
         waits.retain(|_, lost_ids| !lost_ids.is_empty());
         Some(waits)
     }

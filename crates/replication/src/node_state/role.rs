@@ -130,7 +130,7 @@ impl NodeState {
 
     /// Returns the node as it introduces itself to an upstream. The original of a copy may still use
     /// the stored node id.
-    pub(crate) fn get_follower_peer(&self) -> Peer {
+    pub fn get_follower_peer(&self) -> Peer {
         let mut peer = self.get_peer();
         if self.get_record().is_copy && !self.options.trust_copied_directory {
             peer.node_id = self.spare_node_id;
