@@ -161,5 +161,6 @@ The worst wrote a purged column back into the files, reported an undo as done, a
 A reader compared every changed test since `b60a7f7c`, and accepted the ten bug scripts whose set-up the new default had changed. Four tests had become weaker after failures under load, and are restored. These remain:
 
 - `reads_that_saturate_the_cores_are_refused` waits 120 s in place of 1 s. Only unit tests check the timing.
-- Nearly all process tests start at LSN 1, as `waybill cluster` does, and so skip the gap after a separate `init`.
+- Most process tests start at LSN 1, as `waybill cluster` does. Those that use `start_cluster` now have the gap after a separate `init`.
+  In one run of all 571 with that gap, 548 passed. The other 23 name a literal LSN, index by it, or expect one without a thousands separator.
 - Two claims about the memory budget have lost their unit tests.

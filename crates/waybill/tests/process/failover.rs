@@ -15,7 +15,7 @@ pub const NO_ELECTION: &str = "--election-timeout 1h";
 /// Returns a primary with the table `t`, and its followers, once all of them are voters.
 pub fn start_cluster<const N: usize>(sync_follower_count: usize, arguments: &str) -> [Node; N] {
     // Up to five nodes enroll with k = 0. A restart keeps the k that is logged below.
-    let mut primary = Node::create_primary(&format!("{ASYNCHRONOUS} {arguments}"));
+    let mut primary = Node::create_primary_with_gap(&format!("{ASYNCHRONOUS} {arguments}"));
     primary.arguments = arguments.to_owned();
     let follower = |_| Node::create_follower_on(Disk::create_plain(), &primary.address, arguments);
     let mut nodes: Vec<_> = (1..N).map(follower).collect();

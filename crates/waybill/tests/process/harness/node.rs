@@ -45,10 +45,21 @@ impl Node {
     fn create_primary_on(disk: Disk, arguments: &str) -> Self {
         let mut node = Self::new(disk, arguments);
         node.create_database();
-        node.start();
-        node.connect()
+        node.start_with_table()
+    }
+
+    /// As [`Self::create_primary`], with the gap before the first LSN that follows `waybill init`.
+    pub fn create_primary_with_gap(arguments: &str) -> Self {
+        let node = Self::new(Disk::create_plain(), arguments);
+        run_in_directory("init", &node.disk.get_data_directory()).expect_status(0);
+        node.start_with_table()
+    }
+
+    fn start_with_table(mut self) -> Self {
+        self.start();
+        self.connect()
             .execute_for_number("TABLE.CREATE t n INT s TEXT");
-        node
+        self
     }
 
     /// Creates a database as `waybill cluster` does, so that the next start begins at LSN 1.
