@@ -149,6 +149,12 @@ A reader (a model) called that weaker. We tried the 30 seeds again, and `indexes
 
 Likewise, at most 1 `RepeatedOverride` in 100 seeds replaces none in 30: at 3% they fail with 81% and 60%.
 
+**Compared with `13509e9`.** `Voters`, `Followers` and `NewFollower` are its five declared waits. `Majority`, and `LastPrimary` for a lost disk, are the promotions that it forced at its timeout. Two steps have no counterpart there.
+Each ends a wait that the new protocol has on purpose, is in the runbook, and is asserted until the operator acts:
+
+- `LastPrimary` after a rollback with k = 0. [Two histories](#sweeps-of-the-new-failover-protocol) look the same, and 0.2.0 lost commits in one.
+- `RepeatedOverride`, after a crash within a forced promotion. The candidate may have won with other supporters, and be absent or on an older disk now. The running nodes cannot tell, and the consent was given to the process that ended.
+
 The earlier protocol needed a history of the voters here, and an exemption for a change that may have settled. Both are gone with it.
 
 Four first guesses for the new protocol were wrong, and failed 13 of the first 3,200 seeds. None needed a change of the product.
