@@ -53,11 +53,6 @@ impl<'a> ReplyWriter<'a> {
         self.output.len()
     }
 
-    /// Makes room for `length` further bytes.
-    pub fn reserve_bytes(&mut self, length: usize) {
-        self.output.reserve(length);
-    }
-
     /// Allocates the longest reply if `length` further bytes make this one long. Its pages become
     /// resident only as they are written, whereas each doubling leaves a resident copy behind.
     #[inline]

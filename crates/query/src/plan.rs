@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use waybill_engine::{Catalog, Table};
+use waybill_engine::{Catalog, Table, View};
 use waybill_protocol::{Error, KeyRange, Query};
 use waybill_store::{CachedRows, ReadError, Row, ScanOptions};
 
@@ -89,16 +89,22 @@ pub struct ScanPlan<'a> {
 }
 
 impl ScanPlan<'_> {
-    /// Returns the rows if the row cache has them, and otherwise passes them to `sink`. It is a future for
-    /// [`waybill_store::run_interleaved`].
+    /// Returns the result if the row cache has it, as a future for [`waybill_store::run_interleaved`].
+    #[inline]
+    pub async fn find_cached_rows(&self, view: &View) -> Option<CachedRows> {
+        let scan = create_scan_options(&self.range, self.is_reverse, self.limit)?;
+        view.find_cached_rows(self.table.id, scan).await
+    }
+
+    /// Passes the rows to `sink`, as a future for [`waybill_store::run_interleaved`].
     #[inline]
     pub async fn read_rows<S: RowSink>(
         &self,
         ReadSource { view, io_mode }: ReadSource<'_>,
         sink: &mut S,
-    ) -> Result<Option<CachedRows>, S::Error> {
+    ) -> Result<(), S::Error> {
         let Some(scan) = create_scan_options(&self.range, self.is_reverse, self.limit) else {
-            return Ok(None);
+            return Ok(());
         };
         let mut result = Ok(());
         let visit = |key: &[u8], version, row: &[u8]| match sink.add_row(key, version, row) {
@@ -108,10 +114,8 @@ impl ScanPlan<'_> {
                 ControlFlow::Break(())
             }
         };
-        let rows = view
-            .find_or_visit_rows(self.table.id, scan, io_mode, visit)
-            .await?;
-        result.map(|()| rows)
+        view.visit_rows(self.table.id, scan, io_mode, visit).await?;
+        result
     }
 }
 

@@ -35,8 +35,8 @@ pub struct ReadContext<'a> {
 pub enum Lookup<'a> {
     Row(Option<Row<'a>>),
     CachedRows(CachedRows),
-    /// The rows of another short scan, which grow while other lookups run, and their number.
-    EncodedRows(Vec<u8>, usize),
+    /// The result of another short scan, which grows while other lookups run.
+    EncodedRows(Vec<u8>),
     /// A long scan and a `FIND` have no first phase, nor has a query that must wait for the disk.
     Skipped,
 }
@@ -65,21 +65,19 @@ pub async fn look_up_query<'a>(
     match plan {
         Plan::Get(get) => Ok(Lookup::Row(get.find_row(context.source).await?)),
         Plan::Scan(scan) if scan.limit <= MAX_SHORT_SCAN_ROW_COUNT => {
-            let mut rows = Vec::new();
+            if let Some(rows) = scan.find_cached_rows(context.source.view).await {
+                return Ok(Lookup::CachedRows(rows));
+            }
+            let mut rows = Vec::with_capacity(TYPICAL_SCAN_BYTES);
             let mut writer = ReplyWriter::new(&mut rows, context.version);
             let mut guard =
                 ReadGuard::new(|length| Interruption::check_length(length, MAX_SHORT_SCAN_BYTES));
             let mut sink = ReplySink::new(plan, context.source, &mut writer, &mut guard);
-            let (result, row_count) = (
-                scan.read_rows(context.source, &mut sink).await,
-                sink.row_count,
-            );
-            match result {
-                Ok(Some(rows)) => Ok(Lookup::CachedRows(rows)),
-                Ok(None) => Ok(Lookup::EncodedRows(rows, row_count)),
-                Err(Interruption::TooLong) => Ok(Lookup::Skipped),
-                Err(interruption) => Err(interruption),
+            match sink.write_scan(scan).await {
+                Err(Interruption::TooLong) => return Ok(Lookup::Skipped),
+                result => result?,
             }
+            Ok(Lookup::EncodedRows(rows))
         }
         Plan::Scan(_) | Plan::Find(_) | Plan::Schema { .. } => Ok(Lookup::Skipped),
     }
@@ -140,13 +138,14 @@ impl<'a, 'w, F: FnMut(usize) -> Result<(), Interruption>> ReplySink<'a, 'w, F> {
             }
             (_, Lookup::CachedRows(rows)) => {
                 self.writer.begin_array(rows.get_row_count());
-                self.write_cached_rows(&rows)?;
+                let flow = rows.visit_rows(|key, version, row| {
+                    (self.add_row(key, version, row))
+                        .map_or_else(ControlFlow::Break, |_| ControlFlow::Continue(()))
+                });
+                flow.break_value().map_or(Ok(()), Err)?;
             }
-            (_, Lookup::EncodedRows(rows, row_count)) => {
-                self.writer.begin_array(row_count);
-                self.writer.write_encoded(&rows);
-            }
-            (Plan::Scan(scan), _) => self.write_scan(scan)?,
+            (_, Lookup::EncodedRows(rows)) => self.writer.write_encoded(&rows),
+            (Plan::Scan(scan), _) => run_alone(self.write_scan(scan))?,
             (Plan::Find(find), _) => self.write_page(find)?,
             (Plan::Schema { is_known: true, .. }, _) => self.writer.write_null(),
             (Plan::Schema { table, .. }, _) => {
@@ -157,24 +156,12 @@ impl<'a, 'w, F: FnMut(usize) -> Result<(), Interruption>> ReplySink<'a, 'w, F> {
         Ok(())
     }
 
-    #[inline(always)]
-    fn write_cached_rows(&mut self, rows: &CachedRows) -> Result<(), Interruption> {
-        let flow = rows.visit_rows(|key, version, row| {
-            (self.add_row(key, version, row))
-                .map_or_else(ControlFlow::Break, |_| ControlFlow::Continue(()))
-        });
-        flow.break_value().map_or(Ok(()), Err)
-    }
-
-    #[inline(never)]
-    fn write_scan(&mut self, scan: &ScanPlan<'_>) -> Result<(), Interruption> {
+    async fn write_scan(&mut self, scan: &ScanPlan<'_>) -> Result<(), Interruption> {
         if self.source.io_mode == IoMode::CacheOnly {
             self.expected_row_count = scan.limit;
         }
         let rows = self.writer.begin_unsized_array(scan.limit);
-        if let Some(cached_rows) = run_alone(scan.read_rows(self.source, self))? {
-            self.write_cached_rows(&cached_rows)?;
-        }
+        scan.read_rows(self.source, self).await?;
         self.writer.end_unsized_array(rows, self.row_count);
         Ok(())
     }
@@ -209,10 +196,6 @@ impl<F: FnMut(usize) -> Result<(), Interruption>> RowSink for ReplySink<'_, '_, 
     #[inline(always)]
     fn add_row(&mut self, key: &[u8], version: u64, row: &[u8]) -> Result<usize, Interruption> {
         let row_offset = self.writer.get_offset();
-        // The buffer of a short scan is allocated only if the row cache lacks rows that exist.
-        if row_offset == 0 {
-            self.writer.reserve_bytes(TYPICAL_SCAN_BYTES);
-        }
         let mut offset = row_offset;
         if self.row_count == SAMPLED_ROW_COUNT && self.expected_row_count > 0 {
             let factor = self.expected_row_count / SAMPLED_ROW_COUNT;

@@ -153,38 +153,12 @@ impl<S> View<S> {
         mode: IoMode<'_>,
         mut visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<()>,
     ) -> Result<(), ReadError> {
-        if let Some(rows) = self
-            .find_or_visit_rows(table, scan, mode, &mut visit)
-            .await?
-        {
-            let _ = rows.visit_rows(visit);
-        }
-        Ok(())
-    }
-
-    /// As [`Self::visit_rows`], but if the row cache has the rows, returns them and visits none. They can
-    /// be kept without a copy.
-    pub async fn find_or_visit_rows(
-        &self,
-        table: TableId,
-        scan: ScanOptions<'_>,
-        mode: IoMode<'_>,
-        mut visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<()>,
-    ) -> Result<Option<CachedRows>, ReadError> {
         let Some(table) = self.find_table(table).filter(|_| scan.limit > 0) else {
-            return Ok(None);
+            return Ok(());
         };
-        let mut fill = match table.cache.find_scan(scan, self.get_position(table)).await {
-            Probe::Hit(rows) => return Ok(Some(rows)),
-            Probe::Miss(fill) => Some(fill),
-            Probe::Uncacheable => None,
-        };
-        fill.iter_mut().for_each(Fill::begin);
         let mut remaining_count = scan.limit;
         let mut is_abandoned = false;
-        let visit = |key: &[u8], version, value: &[u8]| {
-            fill.iter_mut()
-                .for_each(|fill| fill.add_row(key, version, value));
+        let mut visit = |key: &[u8], version, value: &[u8]| {
             is_abandoned = visit(key, version, value).is_break();
             remaining_count -= 1;
             match is_abandoned || remaining_count == 0 {
@@ -192,12 +166,26 @@ impl<S> View<S> {
                 false => ControlFlow::Continue(()),
             }
         };
+        let mut fill = match table.cache.find_scan(scan, self.get_position(table)).await {
+            Probe::Hit(rows) => {
+                let _ = rows.visit_rows(visit);
+                return Ok(());
+            }
+            Probe::Miss(fill) => Some(fill),
+            Probe::Uncacheable => None,
+        };
+        fill.iter_mut().for_each(Fill::begin);
+        let visit = |key: &[u8], version, value: &[u8]| {
+            fill.iter_mut()
+                .for_each(|fill| fill.add_row(key, version, value));
+            visit(key, version, value)
+        };
         self.scan_table_layers(table, scan, mode, None, visit)
             .await?;
         if let Some(fill) = fill.filter(|_| !is_abandoned) {
             fill.finish();
         }
-        Ok(None)
+        Ok(())
     }
 
     /// As [`Self::scan`], but may pass many rows in one step, and so fills no entry of the row cache.
@@ -237,7 +225,8 @@ impl<S> View<S> {
         ))
     }
 
-    /// Returns the rows of `scan` if the row cache has them, as a future for [`run_interleaved`].
+    /// Returns the rows of `scan` if the row cache has them, as a future for [`run_interleaved`]. Unlike
+    /// those of [`Self::visit_rows`], they can be kept without a copy.
     pub async fn find_cached_rows(
         &self,
         table: TableId,
