@@ -52,6 +52,8 @@ Each row includes those above it. The first column is with one I/O thread. The s
 | `154fe1c` | | 1,045, 1,069, 1,003 |
 
 The gain in the ledger load is within the noise. The first change gains nothing alone. It stays because blocks of one cached size need one alignment, for which mimalloc would otherwise choose its next size.
+On a busy machine, a lone primary's I/O threads took 12.4, 12.6, 13.1 and 17.7 µs per commit with both, against 12.8, 13.9, 13.6 and 17.3 beside it.
+
 The [validation of a block](value-validation.md) took about 130 instructions per record, and 6.8% of an uncached read's samples. It now has 4.7%, with the same rules.
 
 **Uncached reads have 0.96 to 1.02 of the rate of `154fe1c`, and 0.98 by the medians, so that target is still missed.**
@@ -71,6 +73,9 @@ The first row gains 1 to 6%, but range scans and unpinned filters need that cach
 **Wrong guess:** that page faults and TLB misses were a large part of a first read. The second row removed 80% of the faults after a peak, and the third 97%.
 
 Numbers written with one store, and an inlined decoder of cached rows, did not lower the time of the ledger load in the table above. That is committed and reverted too: "Encode the rows of a cached scan with fewer calls".
+
+A short scan that misses probes the row cache twice, which has about 1.5% of an uncached read's samples. With one probe, such a read took 5.8 to 8.3 µs against 5.9 to 8.8, in six pairs of runs on a busy machine.
+That shows nothing, so "Probe the row cache once for a short scan" is committed and reverted.
 
 ## Not built
 
