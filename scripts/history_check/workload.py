@@ -199,18 +199,18 @@ class Client:
             self.note_reply(self.execute_until_final(*self.build_commit(operations), timeout_s=3))
             time.sleep(self.random.random() * 2)
 
-    def choose_import_part(self, table: str, has_labels: bool) -> Words:
+    def choose_import_part(self, table: str, has_labels: bool, merge_names: list[str]) -> Words:
         words: Words = []
         for _ in range(self.random.randrange(1, 150)):
             key, draw = self.choose_key(), self.random.random()
             values = self.choose_values(["depot", "status", "grams", "note"])
             if has_labels and draw < 0.1:
-                name = self.random.choice(["PUT", "MERGE", "FILL", "PUTIFABSENT"])
+                name = self.random.choice(["PUT", "PUTIFABSENT", *merge_names])
                 words += [name, table, key, 1, "label", f"I{self.random.randrange(100_000)}"]
             elif draw < 0.75:
                 words += [self.random.choice(["PUT", "MERGE", "PUTIFABSENT"]), table, key, *values]
             elif draw < 0.85:
-                name = self.random.choice(["MERGE", "FILL"])
+                name = self.random.choice(merge_names)
                 columns = self.choose_columns() if table == "events" else ["note"]
                 words += [name, table, key, *self.choose_values(columns)]
             else:
@@ -241,7 +241,12 @@ class Client:
                 self.random.random() < 0.3,
             )
             part_count = self.random.randint(1, 30)
-            parts = [self.choose_import_part(table.decode(), has_labels) for _ in range(part_count)]
+            # No column is dropped while an open import fills it.
+            merge_names = self.random.choice([["MERGE"], ["MERGE", "FILL"]])
+            parts = [
+                self.choose_import_part(table.decode(), has_labels, merge_names)
+                for _ in range(part_count)
+            ]
             if self.random.random() < 0.3:
                 parts.insert(0, ["INSERT", table, self.choose_key(), 1, "note", "inserted"])
             reply = self.run_import(parts)
@@ -254,7 +259,7 @@ class Client:
         while self.shared.is_running.value:
             parts = []
             for _ in range(30):
-                parts.append(self.choose_import_part("manifests", has_labels=False))
+                parts.append(self.choose_import_part("manifests", False, ["MERGE", "FILL"]))
                 for _ in range(2):
                     keys = self.random.sample(range(FILLER_KEY_COUNT), 1000)
                     rows = [("PUT", "filler", k, 1, "data", os.urandom(1000)) for k in keys]
