@@ -238,7 +238,6 @@ impl Driver {
             if step == SenderStep::AccessDisk {
                 let clock = self.clock.clone();
                 let task = spawn_blocking(move || {
-                    ThreadClass::Replay.apply();
                     let step = send_backlog(&mut sender, &mut *stream, &*clock);
                     (sender, stream, step)
                 });
