@@ -30,7 +30,7 @@ Each figure is the median over 21 to 34 windows, in ms.
 | Variant | 300,000/s: p50, p99; windows above 10 ms | 3,000 connections: p50, p99 | 80,000/s on one disk: p50, p99 |
 |---|---|---|---|
 | Unchanged | 5.12, 10.0; 17 of 33 | 3.13, 6.6 | 3.65, 7.7 |
-| **Serial threads at nice −8** | **4.57, 9.2; 10** | | |
+| Serial threads at nice −8 | 4.57, 9.2; 10 | | |
 | Serial threads under `SCHED_FIFO` | 4.29, 26.3; 33 | 2.77, 44.2 | 3.20, 9.3 |
 | Background threads under `SCHED_IDLE` | 4.86, 10.3; 19 | 3.19, 6.5 | 3.61, 8.3 |
 | Their slices at 0.5 ms in place of 5 | 4.99, 9.9; 17 | | |
@@ -41,8 +41,20 @@ Each figure is the median over 21 to 34 windows, in ms.
 No variant changed the primary's CPU time by more than 7%. **Wrong guess:** that the short slices cost CPU time, because `finish_task_switch` has 9% of a profile.
 `SCHED_FIFO` bounds the gain in the median at 12 to 16%. We did not trace its pauses of about 50 ms; that is the time which the kernel reserves for ordinary threads in each second.
 
-**Chosen: nice −8 for the serial threads.** It needs `CAP_SYS_NICE` or `RLIMIT_NICE`, which the systemd unit grants. Without them, as in a default container, the threads run as before.
-Raising the nice value of all other threads would need no privilege. But the I/O threads would then lose against every other process, which [raised p90 on two cores](tail-latency.md#variants).
+## Nice −8, built and reverted
+
+We built it on the strength of that row: 33574531, "Raise the priority of the threads of the commit path where that is permitted". The same method on a second host, which withheld up to 28% of the CPU time in neighbouring runs, then gave:
+
+| Load | Windows each | Unchanged: p50, p99 | Nice −8 |
+|---|--:|---|---|
+| 3,000 connections at 100,000/s | 24 | 14.8, 33.5 | 12.7, 27.5. With −15: 13.4, 31.2 |
+| 80,000/s on one disk | 29 | 3.41, 5.6 | 3.35, 6.0 |
+| **40,000/s, a primary with 2 CPUs** | 15 | 6.0, 17.7 | **7.4, 30.2** |
+| **The peak, a primary with 4 CPUs** | 15 | 189,000 commits/s | **180,000** |
+
+An overloaded primary on an 8-core VM gave 153,000 commits/s against 163,000, with replay at the higher priority too and an error of about 7,000.
+So the priority gains up to a sixth where CPUs are idle, and loses where they are short, which is when it matters. It also needs `CAP_SYS_NICE` or `RLIMIT_NICE`, which a default container lacks.
+**The priorities stay as they were;** the commit "Revert …" with that title removes it. A threshold on the number of CPUs was not built, because the load decides whether they are short.
 
 ## The allocator's first purge
 
