@@ -54,7 +54,7 @@ We built it on the strength of that row: 33574531, "Raise the priority of the th
 
 An overloaded primary on an 8-core VM gave 153,000 commits/s against 163,000, with replay at the higher priority too and an error of about 7,000.
 So the priority gains up to a sixth where CPUs are idle, and loses where they are short, which is when it matters. It also needs `CAP_SYS_NICE` or `RLIMIT_NICE`, which a default container lacks.
-**The priorities stay as they were;** the commit "Revert …" with that title removes it. A threshold on the number of CPUs was not built, because the load decides whether they are short.
+**The priorities stay as they were;** 655c4e41 reverts it. A threshold on the number of CPUs was not built, because the load decides whether they are short.
 
 ## The allocator's first purge
 
