@@ -116,3 +116,26 @@ The two versions ran at the same time on 16 CPUs each: 7 for the primary and 3 p
 
 **With few CPUs the peak is 7% lower,** in all shapes alike, and with more it is 14% higher. A commit at the peak takes about 7% more CPU time than in `13509e9`, mostly in the insert threads and in faulting in their pages, so that probably binds there.
 The followers' highest lag at the peak is 105 to 147 ms, against 40 to 68 in `b60a7f7`. It also rose on followers with one insert thread, where the new threshold has no effect. Its cause is not isolated.
+
+### The same on a VM without other jobs
+
+173fec00 and `13509e9` alternated, with one generator, k = 1, 7 and 3 CPUs, and closed loops of 5 s. 173fec00 has [a thread priority](thread-priorities.md#nice-8-built-and-reverted) that was reverted, and that lowered the peak of 4 CPUs by 5%.
+
+| | Thousand commits/s | µs per commit | Highest lag, ms | Steal time, % |
+|---|---|---|---|---|
+| `13509e9` | 237, 189, 288 | 21.3, 23.8, 18.6 | 11, 20, 15 | 3.8, 8.5, 0.1 |
+| 173fec00 | 282, 357, 362 | 19.8, 16.1, 15.6 | 21, 34, 28 | 3.3, 0.0, 0.9 |
+
+**The lower peak did not recur:** in the pairs with equal steal time it is 19 and 26% higher. That primary wrote to a disk, where the newer code needs half the bytes, and the busy machine's to tmpfs.
+The lag is again about twice as high, at a higher rate, and is still unexplained. It stays far below the limit of 1 s.
+
+The same series under load, on a host too busy for a verdict. Every answer was right, no window passed, and no node logged a warning:
+
+| Load | Commit | Reached, thousands/s | p50; worst p99, ms | Steal time, % |
+|---|---|---|---|---|
+| 3,000 connections at 100,000/s, 20 s | `13509e9` | 100 | 18.6; 261. 15.0; 85. 10.9; 41 | 27, 20, 14 |
+| | 173fec00 | 100 | 7.1; 36. 6.6; 30. 5.8; 20 | 13, 11, 8 |
+| 300,000/s, 20 s | `13509e9` | 65, 217, 300 | In the last run, 11.1; 52 | 41, 23, 9 |
+| 300,000/s, 60 s | 173fec00 | 251, 243, 300 | In the last run, 11.9; 1,135 | 22, 28, 16 |
+
+On a quiet host, 247cb26c had a worst p99 of 13.7 ms with 3,000 connections (20 s, one run each). It had 5.6 without the import, and 6.8 with it when the generator got 12 CPUs and 8 threads in place of 6 and 3, at the nodes' expense.
