@@ -8,6 +8,7 @@ each transaction of the feed when the replay reaches its LSN.
 import bisect
 import collections
 import itertools
+import math
 import re
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -162,7 +163,9 @@ class HistoryCheck:
                 self.reads.append(exchange)
             if code:
                 self.counts[f"replies {code}"] += 1
-                damage_time = self.damage_times.get(exchange.host, float("inf"))
+                # A follower whose seed has met damage names the upstream that has it.
+                match = re.match(r"CORRUPT upstream ([\d.]+)", exchange.reply)
+                damage_time = self.damage_times.get(match[1] if match else exchange.host, math.inf)
                 if not (
                     code in EXPECTED_CODES
                     or (code == "ERR" and EXPECTED_ERRORS.search(exchange.reply))
