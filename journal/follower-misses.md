@@ -129,7 +129,7 @@ e095f980 on 32 cores, three runs each, with at most 0.6% of steal time in the fi
 | `benchmarks/cold-histories.sh` for 30 s: reads answered, thousands/s of 150, by window | Not run | 84, 30, 102; 74, 43, 39; 103, 113, 92 | All |
 | Its restarted follower: read p99 in the first five seconds, ms | Not run | 140, 85, 14, 10.5, 5.5, in one run | 10 |
 
-**A read from memory costs 14% more than at `13509e9`, and we do not know why.** The builds between them were not timed. In 15 s, over a quarter of the lookups are first reads, which no change here makes cheaper, and which now encode their rows.
+**A read from memory costs 14% more than at `13509e9`.** [The cause](read-costs.md) was found later. In 15 s, over a quarter of the lookups are first reads, which no change here makes cheaper, and which now encode their rows.
 
 The five nodes began with cold caches and 28 to 55 runs. Their disk gave 52,000 to 55,000 reads/s at a queue of 256, with 186 to 327 MB/s of writes, and the host withheld 0.5 to 1.5 cores.
 After 30 s a row cache had only 99 to 134 MiB, so these runs measure a start and not the steady state. Commit p99 was 83 to 665 ms, and no answer was wrong.

@@ -77,7 +77,45 @@ Numbers written with one store, and an inlined decoder of cached rows, did not l
 A short scan that misses probes the row cache twice, which has about 1.5% of an uncached read's samples. With one probe, such a read took 5.8 to 8.3 µs against 5.9 to 8.8, in six pairs of runs on a busy machine.
 That shows nothing, so "Probe the row cache once for a short scan" is committed and reverted.
 
+## Result: all targets are missed
+
+df943a53 against `13509e9`, alternating, each with its defaults. Five nodes on one disk ran the ledger load for 15 s, with at most 0.1% of steal time.
+
+| µs per read | `13509e9` | Now |
+|---|---|---|
+| With an import | 18.9, 19.6, 19.1 | 19.7, 19.7, 19.3 |
+| Without | 19.6, 20.0, 20.0 | 20.8, 19.8, 19.9 |
+
+So most of the regression is undone, but **a read costs no less than in the release**, where the experiment had promised 18. That had no voters, and a controller that differed as described above. We did not separate the two.
+
+In a closed loop after 5 s of commits at the highest rate, four followers answered 1.55 to 1.80 million reads/s in the first 5 s, 1.90 to 2.37 in the next, and 2.20 to 2.64 in the third. That build had the two reverted changes.
+The [comparison with the peers](peer-comparison.md) has another generator and times only the first seconds, while the row cache is empty. It was not repeated.
+
+`benchmarks/cold-histories.sh` ran three times for 40 s, on the same data. No answer was wrong.
+
+| Figure | Runs |
+|---|---|
+| Reads answered, thousands/s of 150, by window | 99, 94, 120, 113; 108, 115, 61, 42; 104, 72, 46, 37 |
+| Reads that failed, thousands per window | 505, 414, 438, 362; 423, 346, 73, 0; 444, 145, 0, 0 |
+| Commit p99 of a window, ms | 93 to 295; 118 to 1,306; 151 to 1,435 |
+| Row cache at the end, MiB | 144 to 240 |
+
+In the windows without a refusal, reads waited for 11 to 19 s, as [before](follower-misses.md#on-a-quiet-machine-all-four-targets-are-missed). So the limit on cold reads still misses an overload whose queue is in the clients.
+
+After each run, a follower restarted twice without its page cache, once with a warm-up of up to 30 s in place of 7.
+
+| Limit | Ready after, s | Entries, thousands | Read p99 in the first five seconds, ms |
+|---|---|---|---|
+| 7 s, reached | 8.2; 8.6 | 286; 203 | 10.7, 4.7, 4.9, 3.7, 3.4; no result |
+| 7 s, not reached | 7.7 | 361 | No result |
+| 30 s, not reached | 7.0; 12.4; 13.2 | 401; 337; 344 | 6.5, 3.3, 3.3, 3.6, 3.3; no result; no result |
+
+Four trials have no result, because their generator found no primary. The script gives it only the first node and the follower, and we infer that another voter had been elected: the disk kept taking the writer's load.
+The script is not fixed. The limit stays at 7 s, because one trial is no evidence, and a restart should take at most 10 s.
+
 ## Not built
 
 Five nodes on one disk [miss at least 14% of their histories](memory-of-the-hour.md#five-nodes-on-one-disk), because all four followers cache the same rows. If clients chose the follower by the key, the caches would add up,
 and by calculation 4% would miss. No change within a node comes near that. It needs a routing key in the read API of every client, and the most popular key would give its follower a fifth more reads.
+
+A warm-up in key order would read each block once, and could use large requests. It would pay only while the data is a few times the memory.
