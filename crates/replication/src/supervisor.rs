@@ -277,9 +277,15 @@ impl Supervisor {
     /// Takes the position of a member, which this restarted primary may be unable to call.
     fn handle_hello(&mut self, now: Duration, state: MemberState) {
         let Context { node, outage, .. } = &mut self.context;
-        if node.get_shared().is_resuming() && node.get_members().contains(state.peer.node_id) {
+        // The node file can hold a removal whose frame a crash has removed from the log.
+        let node_id = state.peer.node_id;
+        let is_member = node.get_members().contains(node_id)
+            || (node.get_membership()).is_some_and(|logged| {
+                (logged.membership.list_members()).any(|peer| peer.node_id == node_id)
+            });
+        if is_member && node.get_shared().is_resuming() {
             node.store_later_members(now, &state);
-            outage.hello_states.insert(state.peer.node_id, state);
+            outage.hello_states.insert(node_id, state);
         }
     }
 

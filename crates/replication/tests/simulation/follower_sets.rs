@@ -699,3 +699,25 @@ fn new_follower_waits_for_the_delayed_stream_that_names_it() {
         });
     }
 }
+
+#[test]
+fn restarted_primary_takes_the_position_of_a_follower_whose_removal_its_log_has_lost() {
+    let mut cluster = create_cluster(1, 0);
+    let index = cluster.add_machine(FaultFileSystem::with_seed(7), Some(PRIMARY));
+    cluster.machines[index].options.declines_vote = true;
+    cluster.machines[index].is_listening = false;
+    cluster.start_node(index).unwrap();
+    cluster.wait_for_convergence(index);
+    cluster.run_for(Duration::from_secs(1));
+    let node_id = cluster.get_status(index).node_id;
+    cluster.machines[PRIMARY].is_log_stalled = true;
+    cluster.crash_node(index);
+    cluster.wait_until(|cluster| !cluster.describe_member(PRIMARY).members.contains(node_id));
+    cluster.crash_node(PRIMARY);
+    cluster.machines[PRIMARY].is_log_stalled = false;
+
+    cluster.start_node(PRIMARY).unwrap();
+    cluster.start_node(index).unwrap();
+
+    cluster.wait_for_state(PRIMARY, State::Serving);
+}
