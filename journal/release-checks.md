@@ -5,7 +5,7 @@ It then read the changed tests. No check lost a commit or got a wrong answer. Th
 
 ## Runbooks
 
-On `247cb26c`, the tutorial gave all of its 43 outputs exactly. 46 scenarios created the situations of the pages on failover, replication, regions, repair, security, users, erasure, operations, backup and history, and took their steps as written.
+The tutorial gave all of its 43 outputs exactly, on `247cb26c` and on the final `d837e66c`. On the former only, 46 scenarios created the situations of the pages on failover, replication, regions, repair, security, users, erasure, operations, backup and history, and took their steps as written.
 `scripts/test-kubernetes.py` passed.
 
 | Fault of a page | What happened | Now |
@@ -21,10 +21,9 @@ On `247cb26c`, the tutorial gave all of its 43 outputs exactly. 46 scenarios cre
 
 These faults of the product were reported. None affects data:
 
-- `status` said that a lost primary is replaced automatically while too few voters were present. `8a759d07` fixes that.
-- `status` prints 4294967295 for an unknown lag.
+- `status` said that a lost primary is replaced automatically while too few voters were present, and printed 4294967295 for an unknown lag.
+  Without a primary, `member remove --lost` printed only the unchanged list. `8a759d07` changes all three.
 - A serving follower keeps `wait_reason:election` for up to 3 s after an election.
-- Without a primary, `member remove --lost` prints the unchanged list.
 - The advice in `progress` omits the `--address` that `promote` requires.
 - With both followers' disks full, one of them replaced the healthy primary. Commits resumed once they had space.
 
@@ -42,8 +41,9 @@ It also resends each acknowledged commit of one client, and expects the original
 | New binary | Passed | Rows per loaded case | Resent commits per loaded case |
 |---|---|---|---|
 | `247cb26c` | 28 of 28 | 154,255 to 232,488 | 667 to 4,428 |
+| `d837e66c` | 28 of 28 | 229,902 to 233,957 | 930 to 5,995 |
 
-The old Python client's tests ran against `247cb26c`: 130 passed, 1 failed as expected, and 11 failed.
+The old Python client's tests gave the same result against both: 130 passed, 1 failed as expected, and 11 failed.
 
 | Failures | Cause | Stated in `docs/upgrading.md` |
 |---|---|---|
@@ -51,7 +51,7 @@ The old Python client's tests ran against `247cb26c`: 130 passed, 1 failed as ex
 | 1 | A delayed `TABLE.GUARD` gets its recorded LSN instead of an error. That LSN precedes the later change | Yes |
 | 1 | An expected failure passes, because a `CONFLICT` is final | Yes |
 | 1 | The old tutorial: 23 of its 32 outputs differ, only in their LSNs | Yes |
-| 2 | The Go and Node.js examples, whose tools were not installed | Not a result |
+| 2 | The Go and Node.js examples, whose dependencies were not installed | Not a result |
 
 After an upgrade of the old tutorial's cluster, an old feed cursor resumed, the old import's receipt was found, and `undo` reverted a commit of the old backup.
 
@@ -72,11 +72,18 @@ All from a fresh clone of `b74bb699`:
 **Five files of the bug scripts** have a new set-up and unchanged checks. Four follow from the new default of k and from the wait for a majority of the listed nodes.
 The fifth, for [an earlier node id](bug-earlier-node-id-blocks-restart.md), reached no verdict before. It now fails on an intended wait, as it does with `13509e9`.
 
-**The project's tests** that lost or changed lines after `247cb26c`:
+**The project's tests** that lost or changed lines from `247cb26c` to `d837e66c`. These verdicts come from reading:
 
 | Commit | Verdict |
 |---|---|
 | `b9ca2b74`, `5c7fc0aa` | Stricter: two exemptions of the simulation are gone |
 | `b1947dce` | Stricter: a vacuous wait now has a condition |
-| `d51e0d56` | The same checks, but **less coverage.** Seeds with table damage that retain their log have no disk reserve, so none combines a repair, failover and a low disk |
+| `d51e0d56` | The same checks, but **less coverage.** Seeds with table damage that retain their log have no disk reserve, so none combined a repair, failover and a low disk |
+| `5a8187cb` | Restores that coverage, except for a damaged upstream of the only intact copy that falls below its reserve. Its use of the running process's `--no-vote` is a correction |
+| `96df5302` | Stricter: the model observes one more step |
+| `1c2a8506` | **Accepts more,** and is sound: the last primary voted for a term that the winner's log contains, so that log has its commits. The checks for lost commits are unchanged |
+| `518ec9a8` | No longer asserts a wait for the new id of a running copy, which is not lost. The cluster must now recover without its declaration |
+| `d837e66c` | **Accepts more,** as documented: a follower may answer `CORRUPT` if it names an upstream in which the check has flipped a bit |
+| `97ecf71c` | As strict: its former set-up is now refused, and it asserts that |
+| `c5186bf4`, `e7d8b92b`, `ac6646cd` | The same checks, with inputs that follow the new behavior |
 | The others | Only add cases |
