@@ -100,12 +100,12 @@ In one more, a read got `CORRUPT` with `EIO`, probably because the script stops 
 Three backup tests each failed once on an overloaded machine, for unknown reasons: `second_backup_of_an_unchanged_database_reads_no_table_and_lists_no_old_log` (one table was read; 67 further runs passed),
 `single_backup_from_cut_off_follower_stores_its_data_and_fails` and `checkpoint_waits_for_the_restart_of_its_source_while_the_log_is_archived`.
 
-## The last sweep, and the scenarios at full size
+## An earlier sweep, and the scenarios at full size
 
 All runs used optimized builds without debug assertions, on one 32-core VM that other jobs loaded to 40 to 400.
 
 **127,177 new seeds: none lost a commit or gave a wrong answer, and seven violated `Progress`.** Five were waits of the product, which are fixed. One wait is needed, and
-the simulated operator lacked its step. One is open, and the oracle now accepts it. [Each has its cause](simulation.md#sweeps-of-the-new-failover-protocol). They came about once in 17,000 seeds, up to the last builds, so more such waits are likely.
+the simulated operator lacked its step. One stayed open until the next sweep. [Each has its cause](simulation.md#sweeps-of-the-new-failover-protocol). They came about once in 17,000 seeds, up to the last builds, so more such waits are likely.
 No build has passed 100,000 seeds by itself.
 
 | Code | Seeds | Violations |
@@ -140,6 +140,33 @@ The other modes had: `operands` 6,430, `random` 4,320, `failover` 3,455, `indexe
 
 Four earlier runs of `chain-crash` reached no verdict. Two ran at once, and the checker's guard on free memory stopped both loads; with k = 0 the idle import then timed out, which the scenario reported as an absent import.
 One got too little CPU time, and one exceeded our time limit while its history was being checked.
+
+## The sweep for the release
+
+**272,964 new seeds: none lost a commit or gave a wrong answer, and 8 failed.** Three were waits or halts of the product, and five were errors of the simulation. All are fixed, and [each has its cause](simulation.md#sweeps-of-the-new-failover-protocol).
+The last build passed all of its 35,712 seeds, which is fewer than the 100,000 that we aimed for. The product's waits came about once in 100,000 seeds, so more are likely.
+
+| Code | Seeds | Violations | Causes |
+|---|--:|--:|---|
+| `247cb26c` | 21,184 | 1 | A snapshot with a lost frame: the product |
+| The first fix for that, two builds | 66,292 | 3 | A refused declaration: the product. The others were errors of the oracle and of a scenario |
+| Three builds through `1c2a8506` | 69,856 | 3 | Errors of the oracle |
+| Three builds through `d837e66c` | 79,920 | 1 | An ignored `Hello`: the product |
+| **`0842063e`**, with all fixes | 35,712 | 0 |  |
+
+| The last build's seeds | Their own k | The default | k = 0 | k = 2 |
+|---|--:|--:|--:|--:|
+| `transitions` | 8,500 | 6,800 | 9,000 | 4,900 |
+| `old-disks` | 1,000 | 900 | 1,320 | 450 |
+
+Its other modes had: `random` 660, `operands` 660, `failover` 550, `indexes` 270, `columns` 270, `small-disks` 144, `archive` 144, `repairs` 144.
+The mix favors the cheap modes. A profile of `transitions` is flat, with no function above 6%, so we found no cheap way to more seeds.
+
+| Run | Code | Result |
+|---|---|---|
+| 1,000 new random histories of each of the four kinds | `1c91f331` | No violation |
+| 6,200 runs of `old-disks` with more snapshots before a witness | Before the re-seed that they led to | [One seed failed](bug-snapshot-recovers-lost-frame.md), with both values of k |
+| `benchmarks/lose-primary.py`: five default nodes on tmpfs, 10,000 commits/s, 37,500 reads/s and 500,000 shipments, beside a full CI run | `d837e66c` | 20 of 20 trials kept all of their 3.7 million acknowledged commits, with one election and no operator. The slowest commit of a trial took 66 to 788 ms |
 
 ## Independent checks of undo, erasure and the id filters
 

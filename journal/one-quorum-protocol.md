@@ -99,4 +99,4 @@ The files that the plan named are gone: the lease, the proof, the start-up check
 The plan assumed 900 new lines, because it gave up the protection of old disks with k = 0 beyond two nodes, and counted none of the features above. We kept that protection.
 
 Each remaining rule of the election has a counterexample in [the model](failover-model.md) or a directed test that fails without it, as far as a planted bug was tried. A search for repeated runs of six lines finds one signature and lists of fields.
-The fixes for the last sweep's five waits added about 30 lines, and found no mechanism to remove. The way to a smaller crate is a decision: to support k = 0 with at most two nodes.
+The fixes for the last sweep's five waits added about 30 lines, and found no mechanism to remove. Those for the release added about 60, and a fourth search for repeated lines found only the same signature. The way to a smaller crate is a decision: to support k = 0 with at most two nodes.
