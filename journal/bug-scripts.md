@@ -7,17 +7,18 @@ They were written when a new database had k = 0, so some of their set-ups became
 
 Each cell has the scripts that pass, fail and reach no verdict.
 
-| Bugs | Unchanged, 247cb26c | Replaced, 247cb26c |
-|---|---|---|
-| Of `13509e9`: lost data, wrong answers and leaks | 5, 0, 0 | 5, 0, 0 |
-| Outages | 15, 0, 0 | 15, 0, 0 |
-| Smaller ones | 4, 0, 0 | 4, 0, 0 |
-| Of `154fe1c`: group 1 | 39, 0, 1 | 40, 0, 0 |
-| Group 2 | 36, 1, 3 | 40, 0, 0 |
-| Group 3 | 44, 1, 4 | 48, 1, 0 |
-| Group 4 | 21, 0, 2 | 23, 0, 0 |
+| Bugs | Unchanged, 247cb26c | Replaced, 247cb26c | Unchanged, d837e66c | Replaced, d837e66c |
+|---|---|---|---|---|
+| Of `13509e9`: lost data, wrong answers and leaks | 5, 0, 0 | 5, 0, 0 | 5, 0, 0 | 5, 0, 0 |
+| Outages | 15, 0, 0 | 15, 0, 0 | 15, 0, 0 | 15, 0, 0 |
+| Smaller ones | 4, 0, 0 | 4, 0, 0 | 4, 0, 0 | 4, 0, 0 |
+| Of `154fe1c`: group 1 | 39, 0, 1 | 40, 0, 0 | 39, 0, 1 | 40, 0, 0 |
+| Group 2 | 36, 1, 3 | 40, 0, 0 | 36, 0, 4 | 40, 0, 0 |
+| Group 3 | 44, 1, 4 | 48, 1, 0 | 46, 1, 2 | 48, 1, 0 |
+| Group 4 | 21, 0, 2 | 23, 0, 0 | 21, 0, 2 | 23, 0, 0 |
 
-Two scripts of group 3 lacked their binary of `2bc7889` in the first column.
+Each ran once, on a busy machine. Two scripts of group 3 lacked their binary of `2bc7889` in the first column. The other ten that do not pass unchanged are named below.
+With k = 1, `commit_hides_discarded_session_commits` fails because the commit that it expects to be discarded is kept. It reaches no verdict if the node that it promotes has already been elected.
 
 The replaced scripts still show their bugs: the binary of `13509e9` fails 22 of its 24. The other two test the Python client, which they take from the checkout.
 The replaced scripts for `154fe1c` were not run against that version.
