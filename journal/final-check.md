@@ -8,6 +8,38 @@ scripts/history_check/run.py target/release/waybill /dev/shm/run --seed 1    # a
 scripts/history_check/plant_errors.py /dev/shm/run
 ```
 
+## Result
+
+**No run on the final code lost a commit or gave a wrong answer.** One failed because a node did not start ([defect 3](#defects-in-the-database)), and one had no verdict.
+
+A run injects faults for 120 s on three to six nodes. A third of the runs on d837e66c each had the default k, k = 0 and k = 2. 0842063e is the fix that followed; two of its runs had k = 0.
+The builds had the `quick` profile, and shared the machine with a full CI run.
+
+| | d837e66c | 0842063e |
+|---|--:|--:|
+| Runs that passed, failed, had no verdict | 13, 1, 1 | 4, 0, 0 |
+| Faults | 450 | 138 |
+| Kills and stops; freezes; partitions; switchovers and changes of voters | 45; 34; 39; 67 | 15; 15; 15; 20 |
+| Faults that are power losses; hung disks; full disks | 88; 12; 20 | 30; 3; 5 |
+| Emptied disks; old ones; cloned ones | 21; 42; 8 | 8; 16; 3 |
+| Faults that flip bits in table files; in the log | 55; 19 | 4; 4 |
+| Elections; seeds; online repairs | 295; 88; 184 | 94; 29; 2 |
+| Commits; imports; conflicts | 1,302,360; 992; 350,597 | 405,210; 292; 108,111 |
+| Resends; ids with a lost reply | 193,219; 19,503 | 53,825; 5,419 |
+| Queries; those through an index | 2,040,770; 509,980 | 675,666; 170,756 |
+| `LATEST`; `MINLSN`; `MAXLAG` reads | 257,159; 259,094; 237,275 | 84,768; 85,039; 78,183 |
+| Commands that change users; their requests that were allowed; refused | 18,081; 133,151; 96,228 | 5,620; 36,516; 24,691 |
+| Restores; exports; undos; purges | 39; 282; 70; 38 | 12; 77; 19; 12 |
+| Peak memory of a node; longest wait for health | 423 MiB; 14 s | 369 MiB; 2 s |
+
+In 5 of the 23 faults of the log, the id was not found in the files, so no bit flipped. The other 18 starts exited with status 3.
+Some exports, undos and changes of voters were refused during a fault, mostly because no node served or the backup lacked the LSN.
+
+An earlier harness, which is not in this repository, checked a ledger load with changes of address on d837e66c, once with each k: 53 faults, 2,728,584 commits, 877,956 reads and no violation.
+It offered 20,000 commits/s and achieved about 13,700, outages included. Its wait for five voters was changed to three for k = 1.
+
+Before that, 32 runs covered seven commits from 247cb26c on: 19 passed, 6 failed from defect 2, 2 failed from defects of the check, and 5 had no verdict.
+
 ## Method
 
 Each node is a process with its own network namespace, an ext4 volume and `--memory-limit 512MiB`. A power loss drops the link and shuts the volume down without a journal flush.
@@ -43,7 +75,7 @@ The names are those of the tool's violations.
 
 **Not checked here:**
 
-- Scale and speed: 40,000 commits/s, 200 MB imports, a 20 GB log, latency, and lag at full load. The checked load is about 1,000 commits/s, with unrecorded floods and 60 MB imports.
+- Scale and speed: 40,000 commits/s, 200 MB imports, a 20 GB log, latency, and lag at full load. The checked load is 500 to 1,100 commits/s, with unrecorded floods and 60 MB imports.
 - A missing `fdatasync` behind a direct write, and torn sectors. The volumes are in memory, so a direct write survives at once. `waybill-checker` has these faults.
 - Forced promotions, the loss of a primary's unshipped commits with k = 0, zones, changes of address or of k, clocks, and damage in transit.
 - `restore --time`, S3, encryption, `--log-max-age`, erasure from the log and the repository, `tail`, `waybill import`, the client libraries, TLS and upgrades.
@@ -52,15 +84,16 @@ The names are those of the tool's violations.
 
 ## The check can fail
 
-`plant_errors.py` plants one wrong record for each of the 30 checks of the history, and all 30 were found. A wrapper around the binary made `erasure`, `backup`, `restore` and `panic` fail,
-and `recovery` and `verify` have failed in the runs below. `log_damage` and `memory_limit` were never made to fail. With `--faults undeclared_loss`, a forced promotion with k = 0 discards acknowledged commits, and 13 checks reported that.
+`plant_errors.py` plants one wrong record for each of the 30 checks of the history, and all 30 were found, except [once](#defects-in-the-check). A wrapper around the binary made `erasure`, `backup`, `restore` and `panic` fail,
+and `recovery` and `verify` have failed in the runs that follow. `log_damage` and `memory_limit` were never made to fail. With `--faults undeclared_loss`, a forced promotion with k = 0 discards acknowledged commits, and 13 checks reported that.
 
 ## Defects in the database
 
-| Defect | Found by | Fix |
-|---|---|---|
-| A purge never finished while further purges, of any table, arrived within `--commit-id-retention` and commits used `RETURN` | A purge that timed out in a run that passed | 6a973d46 |
-| An import filled a column that was dropped before its commit. The row got a new version, but the feed showed a `fill` without that column. A copy kept the old version, and a later `expire` deleted the row only there | `read_result` in five runs | Open |
+| | Defect | Found by | Fix |
+|---|---|---|---|
+| 1 | A purge never finished while further purges, of any table, arrived within `--commit-id-retention` and commits used `RETURN` | A purge that timed out in a run that passed | 6a973d46 |
+| 2 | An import filled a column that was dropped before its commit. The row got a new version, but the feed showed a `fill` without that column. A copy kept the old version, and a later `expire` deleted the row only there | `read_result` in six runs. In three, every violation was traced to it; in the others, one or two rows | 97ecf71c. In a race of imports with 1,000 drops, the feed had 39,122 such changes before, and none after |
+| 3 | A follower with `--peers` that starts at the address of its stored upstream exits with `--follow ... is this node's own address`. If two of three nodes exchange their addresses, the election waits for it. Nothing is lost | `recovery`, with `--seed 110 --relay`: a relay started from a clone of its follower's disk | Open. Start it with `--follow` and another node's address |
 
 ## Defects in the check
 
@@ -71,5 +104,8 @@ and `recovery` and `verify` have failed in the runs below. `log_damage` and `mem
 | bab38ff5 | No verdict: `recovery` | With k = 0, the script rolled the primary back across a term, which waits for an operator as documented |
 | bab38ff5 | No verdict: `recovery`, `durability` | Two snapshots that should have been equal differed by witnessed frames, so the nodes rightly halted. The feed then stopped before the last commit |
 | bab38ff5 | Failed: `read_result`, `index_result`, `verify` | The last commit got `EXPIRED`, so the final reads were compared at an earlier LSN. And a digest was the first to read a flipped bit |
+| cc415703 | Failed: `unexpected_error` | A seeding follower answered `CORRUPT` for a flipped bit of its upstream. The corrected check passes the same history |
+| d837e66c | No verdict | `umount` found a volume busy; the cause is unknown. The history until then had no violation, and the same options passed on 0842063e |
+| d837e66c | 29 of 30 planted errors found | No check reported anything, so the plant had probably changed nothing: it could choose an import's commit, which names no key. With that excluded, all 30 were found on 0842063e |
 
 One run on 247cb26c had no verdict because it met that commit's known issue: a snapshot with a frame that its original has lost. Since b9ca2b74, such a node saves the frame and rejoins.

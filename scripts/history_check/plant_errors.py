@@ -83,7 +83,9 @@ class Planter:
         raise LookupError(f"no complete FIND has rows, with has_index={has_index}")
 
     def use_revoked_right(self, command: bytes) -> None:
-        index = next(i for i in self.find_indexes(command) if self.history[i].credential.user)
+        index = next(
+            i for i in self.find_indexes(command, b"parcels") if self.history[i].credential.user
+        )
         request = [w.replace(b"D0/", b"D7/", 1) for w in self.history[index].request]
         self.change_exchange(index, request=tuple(w.replace(b"D1/", b"D7/", 1) for w in request))
 
