@@ -8,9 +8,65 @@ The second series asks whether smaller filters of commit ids, admission under ov
 The third series asks what binds in an overloaded primary with an idle core. Only these machines have shown that state, so it is profiled there.
 Short runs come first, to find what binds, because a run with a growing backlog measures only that backlog.
 
+## The third series
+
+**The hour kept its rate and survived the loss of the primary, but missed the limits on backlog and lag.** It averaged 150,000 commits/s over 449 million commits and 50 imports, and no answer was wrong.
+These figures end at minute 50. A backlog of 20 s built up once, while a host withheld up to half of the primary's cores, and 4 of 299 windows had a lag above 1 s.
+The server is a profile-guided build of `fb233ede` with all defaults. It is one run.
+
+| Minutes | 0 to 17.7 | 17.7 to 20 | 20 to 20.8 | 20.8 to 50 |
+|---|---|---|---|---|
+| What happened | | The host withholds 1.4 to 3.9 cores for 100 s | The primary is killed, as planned, and its directory deleted; a successor serves after 0.25 s | Four nodes |
+| Commits/s | **150,000** | 131,500 | **201,600** | **150,000** |
+| Time for 10 million commits, s | 67, as offered | 76 | 50 | 67, as offered |
+| Its limit, s: the CPU time of the primary's threads on 8 cores | 38, at 31 µs per commit | 43, at 34 µs | 34, at 27 µs | 37, at 30 µs |
+| Typical commit; p99; worst window's p99, ms | 36; 215; 952 | Backlog of up to 20 s | The backlog ends | 34; 146; 2,286 |
+| Its limit, ms, as in the first series | About 6 | | | About 6 |
+| Reads/s answered, of 150,000; typical; p99, ms | 149,960; 5.0; 21 | 150,000; 4.7; 15 | 148,600; 7.5; 93 | 148,900; 6.6; 85 |
+| Windows with a lag above 1 s; the worst | 1 of 106; 1.04 s | 0 of 14; 0.2 s | 0 of 5; 0.4 s | 3 of 174; 2.8 s |
+| Primary, of 8 cores: its threads; tunnels and kernel; withheld; idle | 4.6; 1.6; 0.1; 1.7 | 4.5; 0.9; 1.7; 0.9 | 5.6; 1.3; 0.1; 1.0 | 4.5; 1.6; 0.0; 2.0 |
+| Primary: row cache, MiB; its misses/s; disk reads/s | 417; 7,900; 11,100 | 310; 10,700; 17,700 | 303; 13,400; 22,300 | 411; 8,000; 13,300 |
+
+- **Two of the lags, of 2.8 and 1.2 s,** came while the host of the remaining voting follower withheld 2 of its cores. Commits waited for it too, for up to 2.3 s:
+  we had removed the other two followers from the voters, so neither replaced the lost one, as one otherwise does after 10 s.
+- **The other two, of 1.0 and 2.0 s, are not explained.** Single commits then took 4 and 6 s while the trace showed 0.1 s, and a read generator saw no pause. The lag probe shares the commit generator's tunnel, so we suspect that.
+- **The slowest commit took 33 s,** in a window whose traced commits were fast. That tunnel dropped 680,000 packets during the series, and TCP timed out 260,000 times, [as before](commit-admission.md#on-separate-machines).
+- **Three followers are at the limit of their disks.** They refused 0.7% of the reads, and two had up to 118 runs for a few minutes, with 1.1 GB free. Those were merged again.
+
+### What differs from the second series
+
+Only the first row is a gain of the product, so the two series do not measure it.
+
+| | Second | Third |
+|---|---|---|
+| [Permits for commits](commit-admission.md#shared-permits-made-every-io-thread-as-slow-as-the-slowest) | Shared | Per I/O thread: 8 to 16% more commits in an overload |
+| Cgroup | 1,650 MiB | 1,750 MiB. The tables had 16.4 to 22.9 GB, and on average 10.4 times that limit |
+| Voters | The first three nodes | **The three whose hosts had withheld the least** in the seven minutes before. The successor's host withheld almost nothing |
+| Start | Cold | After nine minutes of the load, with one restart of all nodes in between |
+
+Both have 3,000 commit connections, which is the largest carrier's number. The ledger's 300 have at most 4,800 commits in flight, which at a typical 36 ms is 133,000/s, so we did not try them.
+
+### What binds in an overload
+
+- **CPU time, of which the node gets about 5.4 cores.** The tunnels and the virtual devices take 1.4, and about one stays idle.
+- **Most of the idle core is the guest's scheduler, and no stage or lock of the server.** In 2,000 samples, 99% had at least 12 runnable threads and the median 21, yet each core was idle for 5 to 30% of the time.
+  That kernel is started with an option that, by its name, packs threads onto fewer virtual cores. We left it as it is. The shared permits accounted for up to 0.4 cores.
+- **The row cache, once it is below the 295 MB of the recent shipments.** Each 50 MB less adds about 6,000 misses/s at about 85 µs each, which is a tenth of the node's CPU time.
+  The overload itself takes about 100 MiB, for commits in flight, late flushes, and the filters of runs whose merges are late. With 1,650 MiB, the cache fell to 170 to 260 MiB, and the misses rose to 24,000/s.
+- **Otherwise the profile is flat.** Of 31 µs per commit, the I/O threads take 12, the rings 4.2, merges 3.4, inserts 3.0, the sequencer 2.6 and the senders 1.9. No function has more than 3% of the node's time.
+  A profile-guided build reached the same 165,000 commits/s as a plain one, on another machine.
+
+### What else the short runs found
+
+| Finding | Outcome |
+|---|---|
+| After 10 minutes as an overloaded primary, a node had 20 GB of tables on its disk of 24 GB. Its merges never caught up: it reached 240 runs, and its disk filled | Not fixed. These disks have 1.25 times the live data, where [the manual](../docs/scaling.md#sizing-for-2-tb) asks for 1.4 |
+| We then seeded an empty replacement under the overload. Within 25 s the primary, which had had 2 GB free, resigned for its low disk. The seed did not fit beside its spooled log, and started over | Not fixed. The hour therefore has no replacement, and three followers answer the reads of four |
+| The readers of one short run counted wrong answers for 150 s | Our mistake: a commit generator expired events after 120 s while they expected 180. The count began and ended with it, and no other run had any |
+
 ## The second series
 
-**The hour is still missed.** With all defaults, 150,000 commits/s held for the 20 minutes until the loss of the primary, and not after it. The run lasted the whole hour, with 492 million commits, 60 imports,
+**The hour was missed.** With all defaults, 150,000 commits/s held for the 20 minutes until the loss of the primary, and not after it. The run lasted the whole hour, with 492 million commits, 60 imports,
 and 18 to 19 GB of tables in a cgroup of 1,650 MiB. No answer was wrong, and the primary's counters matched the acknowledged commits at the end. The server is a profile-guided build of `57b19cb2`.
 
 | Minutes | 0 to 20 | 20 to 24 | 24 to 38 | 38 to 60 |
@@ -31,12 +87,12 @@ The primary's figures of the first column are of minutes 10 to 19. [Smaller filt
 - **The successor kept its readers.** It answered 31,000 reads/s, because the generator left a promoted follower only once the former primary was back. Restarting the readers raised its rate from 105,000 to 153,000/s at first.
   Since this run, the generator and both clients move away, and [a primary that is behind refuses such reads](commit-admission.md#reads-on-the-new-primary).
 - **An overloaded primary has no margin on these machines.** It reached 110,000 to 130,000 commits/s while its host withheld 0.6 to 1.8 cores, and 165,000 to 177,000 while it withheld under 0.3. A commit then costs 38 µs in place of 26.
-  Our guess that the first successor was merely a slow machine was wrong: the second did no better. A core stays idle in that state, and we do not know why.
+  Our guess that the first successor was merely a slow machine was wrong: the second did no better. A core stays idle in that state, which [the third series](#what-binds-in-an-overload) explains.
 - **Disks that are nearly full let runs pile up.** With about 1 GB of 24 free, one follower had up to 224 runs, where 20 to 60 are usual.
 - Single commits took 19 to 69 s during one short backlog, [probably through lost packets](commit-admission.md#on-separate-machines).
 
 A second run, of `633f9ed5` with the earlier profile, held 150,000 commits/s for the 12 minutes until the loss. The successor then answered almost no reads, so that fix works.
-It reached 147,000 commits/s in its first minute and 113,000 to 152,000 in the next eleven, while its host withheld 0.1 to 2.2 cores. We stopped the run at a backlog of 74 s. The missing margin is what binds now.
+It reached 147,000 commits/s in its first minute and 113,000 to 152,000 in the next eleven, while its host withheld 0.1 to 2.2 cores. We stopped the run at a backlog of 74 s. The margin was missing.
 
 ## The first series
 
