@@ -193,16 +193,14 @@ pub fn run_server(mut options: ServeOptions, hooks: ServerHooks) -> Result<(), S
         .map(|name| runtime.block_on(Listener::bind(name, &security)))
         .transpose()?;
     let advertise_address = options.check_advertised_address(address)?;
+    let own_addresses = [advertise_address.clone(), address.to_string()];
+    if let Some(upstream) = (options.follow).take_if(|upstream| own_addresses.contains(upstream)) {
+        // With `--peers`, it is the stored upstream, whose address this node has taken over.
+        let other_peer = (options.peers.iter()).find(|peer| !own_addresses.contains(peer));
+        options.follow = Some((other_peer.cloned()).ok_or(ServerError::FollowsItself(upstream))?);
+    }
     let mut node_options = options.get_node_options(advertise_address, connector.clone(), &limits);
     node_options.log_archive = (hooks.create_log_archive)(&options, &connector);
-    let own_addresses = [&node_options.advertise_address, &address.to_string()];
-    if let Some(upstream) = options
-        .follow
-        .as_ref()
-        .filter(|upstream| own_addresses.contains(upstream))
-    {
-        return Err(ServerError::FollowsItself(upstream.clone()));
-    }
     let memory_plan = node_options.database.get_memory_plan();
     memory_governor::prepare_process(memory_plan);
     options.advertise = Some(node_options.advertise_address.clone());

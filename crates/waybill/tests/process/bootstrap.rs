@@ -98,6 +98,25 @@ fn same_command_creates_one_synchronous_database_and_survives_restarts_and_each_
 }
 
 #[test]
+fn follower_restarts_at_the_address_of_its_former_upstream() {
+    let mut nodes = start_cluster();
+    execute_on_primary(&nodes, "COMMIT first INCR t k n 1");
+    nodes.iter_mut().for_each(Node::kill);
+    let mut addresses = nodes.each_ref().map(|node| node.address.clone());
+    // Whichever node was the primary, one of its followers gets its address.
+    addresses.rotate_left(1);
+    for (node, address) in nodes.iter_mut().zip(addresses) {
+        node.address = address;
+        node.spawn();
+    }
+    wait_until_all_vote(&nodes);
+    execute_on_primary(&nodes, "COMMIT second INCR t k n 1");
+    for mut connection in nodes.iter().map(Node::connect) {
+        assert_contains(&connection.execute("READ LATEST GET t k"), "[n 2]");
+    }
+}
+
+#[test]
 fn no_database_is_created_while_the_only_peer_that_has_one_is_silent_or_down() {
     let [mut first, mut second, mut survivor] = start_cluster();
     let database_id = survivor.connect().get_info("database_id");
