@@ -62,7 +62,14 @@ answers many other requests. The shorter attempt was not kept: it would send eve
 
 Pacing the parts was not enough, because the window shrank only in samples in which it had delayed somebody. The node's pacer usually delayed the flood first, and the window then returned to its initial size.
 It now also shrinks after any part of an import. For imports it has a floor of 16 MB/s, so that a user's ordinary import is never slower than the slowest one of a role.
-The table does not include this change, nor the quarter of the long reads; neither has run on a quiet machine.
+The table does not include this change, nor the quarter of the long reads. With both, three runs of 10 s gave these commit p99s in ms, with the steal time:
+
+| Flood | Five nodes on one disk, 247cb26c | A primary with its own disk, d837e66c |
+|---|---|---|
+| Imports, at their floor of 16 MB/s | **16.1** (0.1%), **13.5** (3%), **20.9** (9%) | 8.1, 7.5, 7.6 (under 0.5%) |
+| Counts | **10.3** (0.2%), **20.0** (10%), 9.7 (0.2%) | 6.7 (0.1%), 8.0 (0.4%), **11.8** (5%) |
+
+So the pass mark of 10 ms holds on a quiet host with the primary's own disk, and not where five nodes share one. Those series had no run without a flood.
 
 **Connections.** A user may have no more connections than there are free slots. That is half of the slots for one user alone, and leaves every later one half of the rest, without a setting.
 

@@ -93,7 +93,7 @@ and `recovery` and `verify` have failed in the runs that follow. `log_damage` an
 |---|---|---|---|
 | 1 | A purge never finished while further purges, of any table, arrived within `--commit-id-retention` and commits used `RETURN` | A purge that timed out in a run that passed | 6a973d46 |
 | 2 | An import filled a column that was dropped before its commit. The row got a new version, but the feed showed a `fill` without that column. A copy kept the old version, and a later `expire` deleted the row only there | `read_result` in six runs. In three, every violation was traced to it; in the others, one or two rows | 97ecf71c. In a race of imports with 1,000 drops, the feed had 39,122 such changes before, and none after |
-| 3 | A follower with `--peers` that starts at the address of its stored upstream exits with `--follow ... is this node's own address`. If two of three nodes exchange their addresses, the election waits for it. Nothing is lost | `recovery`, with `--seed 110 --relay`: a relay started from a clone of its follower's disk | Open. Start it with `--follow` and another node's address |
+| 3 | A follower with `--peers` that starts at the address of its stored upstream exits with `--follow ... is this node's own address`. If two of three nodes exchange their addresses, the election waits for it. Nothing is lost | `recovery`, with `--seed 110 --relay`: a relay started from a clone of its follower's disk | It follows another of its peers instead (`follower_restarts_at_the_address_of_its_former_upstream`). Merely dropping the refusal failed that test: the node kept streaming from itself |
 
 ## Defects in the check
 

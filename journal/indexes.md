@@ -146,3 +146,12 @@ After them, one order (0.15 against 0.14), the small customer (1.83 against 1.36
 | 23.9% | 19.0 | 58.3 | 86 | 110,592 |
 
 No run without the build or without indexes was made on that host, so the cause is not isolated.
+
+Later runs of 30 s, with the worst window's p99 in ms, the steal time, and the time of the third build:
+
+| Layout | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| A primary with its own disk, d837e66c | **12.9** (0.2%); 11.4 s | 7.3 (0%); 6.6 s | 7.7 (0%); 7.6 s |
+| Five nodes on one disk, 7614a671 | **29.0** (15%); unfinished | **21.2** (4%); unfinished | **37.2** (1%); 26.4 s |
+
+On one disk the nodes wrote 5.3 to 6.0 kB per commit, import included. In the quietest run the slowest 1% spent 59 of 77 ms in the primary's syncs, beside flushes of all voters. The primary's profile is flat: no function of ours has over 2.1%.

@@ -111,5 +111,5 @@ Each cold block costs a read and a decompression of 128 KiB there, so the latenc
 A scan read ahead only when it crossed a boundary of 512 KiB, so each key range of a parallel export began with single reads of 4 KiB. It now reads ahead from its first block.
 On 1 GB, that raised 147, 183 and 281 MB/s with 4, 8 and 16 connections to 230, 288 and 377. The queue of formatting threads had just been widened from 4 to two per connection, which was not measured by itself.
 
-Half of a disk's 2 to 3 GB/s stays out of reach. One client thread reads all replies at 0.43 µs per row, which is the 490 MB/s that 32 connections reach, and
-each page opens its runs one after another, which probably explains the 135 MB/s of 4 GB with four. Eight gave 262, and 466 instead of 338 on 0.4 GB, so that is the default now.
+Half of a disk's 2 to 3 GB/s stayed out of reach, until [the client changed](parallel-export.md#towards-half-of-the-disks-rate). One client thread read all replies at 0.43 µs per row, which is the 490 MB/s that 32 connections reach, and
+each page opens its runs one after another, which probably explains the 135 MB/s of 4 GB with four. Eight gave 262, and 466 instead of 338 on 0.4 GB, so that became the default.

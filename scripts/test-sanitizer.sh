@@ -17,3 +17,5 @@ run_tests() {
 run_tests --tests --package waybill-memtable --package waybill-prefetch --package waybill-sstable --package waybill-vfs
 run_tests --lib --package waybill-store
 run_tests --test store --package waybill-store -- caches:: parallel_inserts::
+# The cache of a thread is never freed.
+ASAN_OPTIONS=detect_leaks=0 run_tests --lib --package waybill-server -- allocator::
