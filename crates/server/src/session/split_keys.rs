@@ -7,7 +7,7 @@ use super::{Failure, Session};
 use crate::fair_share::BlockingWork;
 
 /// A client that returns rows in key order buffers one range for each connection.
-const RANGE_BYTES: u64 = 4 << 20;
+const RANGE_BYTES: u64 = 2 << 20;
 const MAX_KEY_COUNT: usize = 16;
 
 impl Session<'_> {
