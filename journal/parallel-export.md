@@ -41,7 +41,7 @@ Together, in MB/s of table files, from `benchmarks/scale/cold-rates.py --shipmen
 So the default is 16. Three more runs with it, at d837e66c, gave 1,191, 1,268 and 1,122 MB/s: 46, 38 and 48%. **The target of half is still missed narrowly,** and larger databases were not measured again.
 The client's peak memory rose from 90 MB to about 250, and for Parquet from 350 to about 700.
 
-**Rejected: ranges of 4 MiB** (RANGE_COMMIT, reverted in REVERT_COMMIT). They halve the waits for a range's first read, and gave 1,319 to 1,340 MB/s. But 4 million compressible rows in memory took 3.5 to 3.7 s instead of 0.8 to 1.5.
+**Rejected: ranges of 4 MiB** (4f54decd, reverted in f5c6622c). They halve the waits for a range's first read, and gave 1,319 to 1,340 MB/s. But 4 million compressible rows in memory took 3.5 to 3.7 s instead of 0.8 to 1.5.
 The likely cause is that such a range exceeds its queue of eight pages, so that later ranges wait. Those runs also had Parquet row groups of 8 MiB, whose effect this hid.
 
 **Directly after their import,** the same rows took 5.9 to 6.3 s. We did not find the cause. `SNAPSHOT.SPLIT` samples only files, so rows in memtables may form one range.
