@@ -139,3 +139,14 @@ The same series under load, on a host too busy for a verdict. Every answer was r
 | 300,000/s, 60 s | 173fec00 | 251, 243, 300 | In the last run, 11.9; 1,135 | 22, 28, 16 |
 
 On a quiet host, 247cb26c had a worst p99 of 13.7 ms with 3,000 connections (20 s, one run each). It had 5.6 without the import, and 6.8 with it when the generator got 12 CPUs and 8 threads in place of 6 and 3, at the nodes' expense.
+
+9a88bd8d against `13509e9` in the own-disk layout with k = 1: closed loops of 4 s (longer with the import), one run each, at 0.1% steal time or less. **No shape is slower.**
+
+| Thousand commits/s; highest lag, ms | `13509e9` | 9a88bd8d |
+|---|---|---|
+| `--rows varied` | 512; 10 | 566; 12 |
+| `--mix recent` | 530; 5 | 595; 22 |
+| `--drift 1000` | 495; 7 | 599; 14 |
+| `--merge-imports` | 475; 25 | 567; 19 |
+
+In that series, 400,000 commits/s with k = 0 had a lower median than `13509e9` in each pair, but **a worse p99 in two of three:** 11.1, 60 and 5.0 ms against 10.1, 9.2 and 7.2. Those runs were not traced.

@@ -3,7 +3,7 @@
 ## Problem
 
 On a quiet 32-core VM, 300,000 commits/s with k = 1 passed 8 of 18 windows, and the other ten had a p99 of 10.0 to 15.4 ms. The slowest 1% of the worst window spent 5.7 ms in the stage `network`, on loopback.
-With 3,000 connections at 100,000/s, only the window of the import failed, with 3.9 ms in that stage and 3.0 in a voter's sync of 0.3 ms.
+With 3,000 connections at 100,000/s, one of two windows failed. Its slowest commits ran beside the import, with 3.9 ms in that stage and 3.0 in a voter's sync of 0.3 ms.
 
 **Wrong guess:** TCP's pacing, because the kernel uses BBR. `ss -ti` showed pacing rates of 25 to 333 Gbit/s.
 
