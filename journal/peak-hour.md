@@ -10,28 +10,28 @@ Short runs come first, to find what binds, because a run with a growing backlog 
 
 ## The third series
 
-**The hour kept its rate and survived the loss of the primary, but missed the limits on backlog and lag.** It averaged 150,000 commits/s over 449 million commits and 50 imports, and no answer was wrong.
-These figures end at minute 50. A backlog of 20 s built up once, while a host withheld up to half of the primary's cores, and 4 of 299 windows had a lag above 1 s.
-The server is a profile-guided build of `fb233ede` with all defaults. It is one run.
+**The hour kept its rate and survived the loss of the primary, but missed the limits on backlog and lag.** It averaged 150,000 commits/s over 541 million commits and 59 imports, and no answer was wrong.
+The primary's counters matched the acknowledged commits at the end. A backlog of 20 s built up once, while a host withheld up to half of the primary's cores, and 4 of 360 windows had a lag above 1 s.
+The server is a profile-guided build of `fb233ede` with all defaults. It is one run. Latencies are medians over the 10 s windows; over all commits, the backlog makes p99 18.6 s.
 
-| Minutes | 0 to 17.7 | 17.7 to 20 | 20 to 20.8 | 20.8 to 50 |
+| Minutes | 0 to 17.7 | 17.7 to 20 | 20 to 20.8 | 20.8 to 60 |
 |---|---|---|---|---|
 | What happened | | The host withholds 1.4 to 3.9 cores for 100 s | The primary is killed, as planned, and its directory deleted; a successor serves after 0.25 s | Four nodes |
 | Commits/s | **150,000** | 131,500 | **201,600** | **150,000** |
 | Time for 10 million commits, s | 67, as offered | 76 | 50 | 67, as offered |
 | Its limit, s: the CPU time of the primary's threads on 8 cores | 38, at 31 µs per commit | 43, at 34 µs | 34, at 27 µs | 37, at 30 µs |
-| Typical commit; p99; worst window's p99, ms | 36; 215; 952 | Backlog of up to 20 s | The backlog ends | 34; 146; 2,286 |
+| Typical commit; p99; worst window's p99, ms | 36; 215; 952 | Backlog of up to 20 s | The backlog ends | 32; 143; 2,286 |
 | Its limit, ms, as in the first series | About 6 | | | About 6 |
-| Reads/s answered, of 150,000; typical; p99, ms | 149,960; 5.0; 21 | 150,000; 4.7; 15 | 148,600; 7.5; 93 | 148,900; 6.6; 85 |
-| Windows with a lag above 1 s; the worst | 1 of 106; 1.04 s | 0 of 14; 0.2 s | 0 of 5; 0.4 s | 3 of 174; 2.8 s |
+| Reads/s answered, of 150,000; typical; p99, ms | 149,960; 5.0; 21 | 150,000; 4.7; 15 | 148,600; 7.5; 93 | 149,100; 6.4; 81 |
+| Windows with a lag above 1 s; the worst | 1 of 106; 1.04 s | 0 of 14; 0.2 s | 0 of 5; 0.4 s | 3 of 235; 2.8 s |
 | Primary, of 8 cores: its threads; tunnels and kernel; withheld; idle | 4.6; 1.6; 0.1; 1.7 | 4.5; 0.9; 1.7; 0.9 | 5.6; 1.3; 0.1; 1.0 | 4.5; 1.6; 0.0; 2.0 |
-| Primary: row cache, MiB; its misses/s; disk reads/s | 417; 7,900; 11,100 | 310; 10,700; 17,700 | 303; 13,400; 22,300 | 411; 8,000; 13,300 |
+| Primary: row cache, MiB; its misses/s; disk reads/s | 417; 7,900; 11,100 | 310; 10,700; 17,700 | 303; 13,400; 22,300 | 408; 8,100; 13,800 |
 
 - **Two of the lags, of 2.8 and 1.2 s,** came while the host of the remaining voting follower withheld 2 of its cores. Commits waited for it too, for up to 2.3 s:
   we had removed the other two followers from the voters, so neither replaced the lost one, as one otherwise does after 10 s.
 - **The other two, of 1.0 and 2.0 s, are not explained.** Single commits then took 4 and 6 s while the trace showed 0.1 s, and a read generator saw no pause. The lag probe shares the commit generator's tunnel, so we suspect that.
 - **The slowest commit took 33 s,** in a window whose traced commits were fast. That tunnel dropped 680,000 packets during the series, and TCP timed out 260,000 times, [as before](commit-admission.md#on-separate-machines).
-- **Three followers are at the limit of their disks.** They refused 0.7% of the reads, and two had up to 118 runs for a few minutes, with 1.1 GB free. Those were merged again.
+- **Three followers are at the limit of their disks.** They refused 0.6% of the reads, and two had up to 118 runs for a few minutes, with 1.1 GB free. Those were merged again.
 
 ### What differs from the second series
 
@@ -40,7 +40,7 @@ Only the first row is a gain of the product, so the two series do not measure it
 | | Second | Third |
 |---|---|---|
 | [Permits for commits](commit-admission.md#shared-permits-made-every-io-thread-as-slow-as-the-slowest) | Shared | Per I/O thread: 8 to 16% more commits in an overload |
-| Cgroup | 1,650 MiB | 1,750 MiB. The tables had 16.4 to 22.9 GB, and on average 10.4 times that limit |
+| Cgroup | 1,650 MiB | 1,750 MiB. The tables had 16.4 to 22.9 GB, and on average 10.6 times that limit |
 | Voters | The first three nodes | **The three whose hosts had withheld the least** in the seven minutes before. The successor's host withheld almost nothing |
 | Start | Cold | After nine minutes of the load, with one restart of all nodes in between |
 
