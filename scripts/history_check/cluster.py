@@ -16,7 +16,7 @@ from pathlib import Path
 
 from history import ADMIN_PASSWORD, PORT, Connection
 
-BRIDGE_HOST = "10.77.0.1"
+BRIDGE_HOST = "198.18.0.1"
 EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2
 FIFREEZE, FITHAW = 0xC0045877, 0xC0045878
 ENVIRONMENT = os.environ | {
@@ -46,7 +46,7 @@ def create_bridge() -> None:
 
 
 def get_host(index: int) -> str:
-    return f"10.77.0.{10 + index}"
+    return f"198.18.0.{10 + index}"
 
 
 class Node:
