@@ -10,7 +10,7 @@ scripts/history_check/plant_errors.py /dev/shm/run
 
 ## Result
 
-**No run on the final code lost a commit or gave a wrong answer.** One failed because a node did not start ([defect 3](#defects-in-the-database)), and one had no verdict.
+**No run on the last commits lost a commit or gave a wrong answer.** One failed because a node did not start ([defect 3](#defects-in-the-database)), and one had no verdict.
 
 A run injects faults for 120 s on three to six nodes. A third of the runs on d837e66c each had the default k, k = 0 and k = 2. 0842063e is the fix that followed; two of its runs had k = 0.
 The builds had the `quick` profile, and shared the machine with a full CI run.
@@ -34,6 +34,9 @@ The builds had the `quick` profile, and shared the machine with a full CI run.
 
 In 5 of the 23 faults of the log, the id was not found in the files, so no bit flipped. The other 18 starts exited with status 3.
 Some exports, undos and changes of voters were refused during a fault, mostly because no node served or the backup lacked the LSN.
+
+Two fixes of the database followed 0842063e: that of defect 3, and one for [a voter without a database](simulation.md#sweeps-of-the-new-failover-protocol), which the simulation found and this check did not.
+The author of the first then ran the tool again. The seed of defect 3 passed with its fix, and with both fixes one run for each k passed: 97 faults, 444,885 commits and 14 online repairs.
 
 An earlier harness, which is not in this repository, checked a ledger load with changes of address on d837e66c, once with each k: 53 faults, 2,728,584 commits, 877,956 reads and no violation.
 It offered 20,000 commits/s and achieved about 13,700, outages included. Its wait for five voters was changed to three for k = 1.
