@@ -103,11 +103,17 @@ impl Cluster {
         {
             return Some([(WaitKind::RepeatedOverride, BTreeSet::new())].into());
         }
+        // A winner may commit once others have stored its term, even if no log shows its epoch frame.
+        let stored_term = (nodes.0.iter().map(|it| it.primary_term)).fold(log.term, u64::max);
         if is_alone
             && self.world.last_disk_replacement >= Some(term_start.time)
-            && (nodes.0.iter()).all(|state| state.led_term < log.term || state.is_empty)
+            && (nodes.0.iter()).all(|state| state.led_term < stored_term || state.is_empty)
         {
-            return Some([(WaitKind::LastPrimary, [membership.primary_id].into())].into());
+            let winner = (nodes.0.iter())
+                .filter(|state| stored_term > log.term && state.primary_term == stored_term)
+                .find_map(|state| state.primary.as_ref());
+            let primary_id = winner.map_or(membership.primary_id, |peer| peer.node_id);
+            return Some([(WaitKind::LastPrimary, [primary_id].into())].into());
         }
         let mut waits = BTreeMap::new();
         if (membership.list_voter_sets()).any(|set| nodes.lacks_quorum(set)) {
@@ -118,8 +124,6 @@ impl Cluster {
             };
             waits.insert(kind, nodes.list_lost_ids(membership.list_voters()));
         }
-        // A winner may commit once others have stored its term, even if no log shows its epoch frame.
-        let stored_term = (nodes.0.iter().map(|it| it.primary_term)).fold(log.term, u64::max);
         let has_restarted = match stored_term > log.term {
             true => (nodes.0.iter()).all(|it| it.led_term < stored_term || !it.has_led),
             false => (nodes.0.iter()).all(|it| it.process_id != term_start.process_id),
