@@ -59,7 +59,11 @@ impl NodeState {
                 || log.is_some_and(|log| record.lost_frames_term >= Some(log.term)),
             vote: shared.get_vote(),
             log,
-            is_empty: !has_database && !shared.has_unapplied_seed(),
+            // An empty node counts toward a quorum without storing the term, which a voter that has
+            // removed its database for a seed must not.
+            is_empty: !(has_database
+                || shared.has_unapplied_seed()
+                || shared.lacks_discarded_frames()),
             epoch_id: voting_database.and_then(get_last_epoch_id),
             committed: voting_database.and_then(|database| self.get_committed_frame(database)),
             applied_lsn,

@@ -137,7 +137,7 @@ fn re_seed_replaces_a_database_that_a_quorum_holds_also_across_a_crash() {
             cluster.run_for(Duration::from_millis(300));
             cluster.restart_node(FOLLOWER, None);
         } else {
-            cluster.wait_until(|cluster| cluster.describe_member(FOLLOWER).is_empty);
+            cluster.wait_until(|cluster| cluster.get_status(FOLLOWER).database_id.is_none());
         }
         cluster.wait_for_convergence(FOLLOWER);
         assert_eq!(cluster.describe_member(FOLLOWER).peer.node_id, node_id);
@@ -165,7 +165,7 @@ fn re_seed_keeps_a_database_unless_a_quorum_without_it_is_running() {
         }
         start_without_room(&mut cluster);
         cluster.run_for(Duration::from_secs(20));
-        assert!(!cluster.describe_member(FOLLOWER).is_empty);
+        assert!(cluster.get_status(FOLLOWER).database_id.is_some());
         assert_ne!(
             cluster.get_status(FOLLOWER).state,
             State::Serving,
@@ -188,7 +188,7 @@ fn follower_that_has_removed_its_database_does_not_vote_with_an_older_seed() {
     });
     start_without_room(&mut cluster);
     let former_lsn = cluster.get_database(FOLLOWER).get_applied_lsn();
-    cluster.wait_until(|cluster| cluster.describe_member(FOLLOWER).is_empty);
+    cluster.wait_until(|cluster| cluster.get_status(FOLLOWER).database_id.is_none());
     let set_addresses = |cluster: &mut Cluster, addresses: [&str; 2]| {
         for (index, address) in [PRIMARY, 3].into_iter().zip(addresses) {
             cluster.machines[index].options.advertise_address = address.to_owned();
@@ -207,4 +207,40 @@ fn follower_that_has_removed_its_database_does_not_vote_with_an_older_seed() {
     cluster.machines[FOLLOWER].disk.set_capacity(None);
     cluster.wait_for_convergence(FOLLOWER);
     assert!(cluster.describe_member(FOLLOWER).log.is_some());
+}
+
+/// Such a voter stores no term, so it could go on to acknowledge the commits of the old primary.
+#[test]
+fn voter_without_a_database_elects_no_primary_beside_the_old_one() {
+    for has_restarted in [false, true] {
+        let (mut cluster, _) = create_cluster_with_outdated_voter(1);
+        cluster.machines[FOLLOWER].holds_jobs = true;
+        start_without_room(&mut cluster);
+        cluster.wait_until(|cluster| cluster.get_status(FOLLOWER).database_id.is_none());
+        if has_restarted {
+            cluster.restart_node(FOLLOWER, None);
+        }
+        cluster.wait_until(|cluster| {
+            let (status, membership) = (cluster.get_status(FOLLOWER), cluster.get_membership(1));
+            let voter = membership.current.find_voter(status.node_id);
+            membership.previous.is_none()
+                && voter.is_some_and(|voter| voter.process_id == Some(status.process_id))
+        });
+        let term = cluster.get_status(PRIMARY).term;
+
+        cluster.set_reachable(PRIMARY, false);
+        cluster.run_for(Duration::from_secs(5));
+
+        let log_term = cluster.get_status(1).log_term;
+        assert_eq!(
+            log_term,
+            term,
+            "has_restarted={has_restarted}: {}",
+            cluster.describe_nodes()
+        );
+        cluster.set_reachable(PRIMARY, true);
+        cluster.machines[FOLLOWER].holds_jobs = false;
+        cluster.machines[FOLLOWER].disk.set_capacity(None);
+        cluster.wait_until(|cluster| has_same_data(cluster, FOLLOWER, 1));
+    }
 }

@@ -58,7 +58,7 @@ impl FaultInjector {
         let deadline = world.get_time() + MAX_OUTAGE;
         while cluster.world.get_time() < deadline {
             cluster.run_for(POLL_INTERVAL)?;
-            if (cluster.machines[index].describe_member()).is_some_and(|state| state.is_empty) {
+            if (cluster.machines[index].get_status()).is_some_and(|it| it.database_id.is_none()) {
                 (cluster.world)
                     .record_event("databases removed for a seed", format_args!("node {index}"));
                 break;

@@ -356,7 +356,7 @@ impl Machine {
             let node = &process.driver.node;
             if self.has_seen_full_disk
                 && self.progress.durable_lsn > 0
-                && node.describe_member(process.driver.get_time()).is_empty
+                && process.driver.get_status().database_id.is_none()
             {
                 self.discarded_lsn = self.progress.durable_lsn;
                 (self.progress).record_removal(world, self.index, observer.role_and_term.0)?;

@@ -18,7 +18,7 @@ use super::{Context, PromoteOptions};
 use crate::log_view::get_accepted_loss_term;
 use crate::protocol::{LogRank, MemberState};
 use crate::wait::{format_loss_advice, join_addresses};
-use crate::{NodeId, NodeState, Peer, Role, WaitReason, WaitStatus};
+use crate::{NodeId, NodeState, Peer, ProcessId, Role, WaitReason, WaitStatus};
 
 /// What a candidate may do with its supporters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -248,11 +248,14 @@ impl<'a> Support<'a> {
         })
     }
 
+    /// A node without a database stores no vote. So it gets a process id that no membership admits,
+    /// and counts like an old disk.
     fn list_participants(&self) -> Vec<Participant> {
-        (self
-            .list_counted()
-            .map(|state| (state.peer.node_id, state.process_id)))
-        .collect()
+        let get_participant = |state: &MemberState| match state.is_empty {
+            true => (state.peer.node_id, ProcessId(!state.process_id.0)),
+            false => (state.peer.node_id, state.process_id),
+        };
+        self.list_counted().map(get_participant).collect()
     }
 
     /// Returns the supporters that are certain to belong to this database.
