@@ -143,8 +143,8 @@ One got too little CPU time, and one exceeded our time limit while its history w
 
 ## The sweep for the release
 
-**272,964 new seeds: none lost a commit or gave a wrong answer, and 8 failed.** Three were waits or halts of the product, and five were errors of the simulation. All are fixed, and [each has its cause](simulation.md#sweeps-of-the-new-failover-protocol).
-The last build passed all of its 35,712 seeds, which is fewer than the 100,000 that we aimed for. The product's waits came about once in 100,000 seeds, so more are likely.
+**343,646 new seeds: none lost a commit or gave a wrong answer, and 10 failed.** One was [a defect that could have lost commits](bug-empty-voter-completes-quorum.md), three were waits or halts of the product, and six were errors of the simulation. All are fixed, and [each has its cause](simulation.md#sweeps-of-the-new-failover-protocol).
+**No build has passed 100,000 seeds without a violation,** and the code with the last fix has run only 4,800 further seeds, without a violation: 600 of `small-disks`, 3,000 of `transitions` and 1,200 of `old-disks`. The product's defects came about once in 90,000 seeds, and the worst in a mode with few of them, so more are likely.
 
 | Code | Seeds | Violations | Causes |
 |---|--:|--:|---|
@@ -152,14 +152,14 @@ The last build passed all of its 35,712 seeds, which is fewer than the 100,000 t
 | The first fix for that, two builds | 66,292 | 3 | A refused declaration: the product. The others were errors of the oracle and of a scenario |
 | Three builds through `1c2a8506` | 69,856 | 3 | Errors of the oracle |
 | Three builds through `d837e66c` | 79,920 | 1 | An ignored `Hello`: the product |
-| **`0842063e`**, with all fixes | 35,712 | 0 |  |
+| `0842063e` | 106,394 | 2 | An empty voter in a quorum: the product. The other was an error of the oracle |
 
-| The last build's seeds | Their own k | The default | k = 0 | k = 2 |
+| The seeds of `0842063e` | Their own k | The default | k = 0 | k = 2 |
 |---|--:|--:|--:|--:|
-| `transitions` | 8,500 | 6,800 | 9,000 | 4,900 |
-| `old-disks` | 1,000 | 900 | 1,320 | 450 |
+| `transitions` | 27,500 | 19,200 | 28,000 | 13,400 |
+| `old-disks` | 2,700 | 2,700 | 3,600 | 1,400 |
 
-Its other modes had: `random` 660, `operands` 660, `failover` 550, `indexes` 270, `columns` 270, `small-disks` 144, `archive` 144, `repairs` 144.
+Its other modes had: `random` 1,740, `operands` 1,680, `failover` 1,450, `indexes` 840, `columns` 840, `small-disks` 448, `archive` 448, `repairs` 448.
 The mix favors the cheap modes. A profile of `transitions` is flat, with no function above 6%, so we found no cheap way to more seeds.
 
 | Run | Code | Result |

@@ -54,6 +54,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [One request without a password aborted any node](bug-duration-overflow.md)
 - [A follower with an earlier node id blocked the primary's restart](bug-earlier-node-id-blocks-restart.md)
 - [An emptied relay and its unseeded follower waited for each other](bug-empty-member-blocks-its-relay.md)
+- [A voter that had removed its database completed a quorum](bug-empty-voter-completes-quorum.md)
 - [A primary that restarted on a full disk waited forever for its epoch frame](bug-epoch-frame-waits-for-flush.md)
 - [Without free inodes, a node reported `ok`, exited, and could not start](bug-exhausted-inodes.md)
 - [After a restore, an expiry freed no space](bug-expiry-after-lsn-jump.md)

@@ -223,6 +223,8 @@ These seeds failed later. Their numbers are historical.
 | `failover` 41302310011: `LastPrimaryVote` | The oracle. The asynchronous primary had restarted, won a term with its own vote, raised k, and was replaced before it accepted a write. The winner's log held that term, and so all commits | The vote may have gone to a term in the winner's log |
 | `transitions --sync-followers 0` 41102430204: a wait for a follower ended by itself | The oracle. That id was not lost: a running copy had applied under it, and reported again after its seed | Such an id counts as existing, so the operator no longer declares it |
 | `transitions` 41203370029: a restarted primary waited for that id of a running copy, which the operator used to declare lost | The product. It ignored the `Hello` of a follower whose removal its node file held and its log had lost. That also blocked a follower behind a firewall | A member of either counts (`restarted_primary_takes_the_position_of_a_follower_whose_removal_its_log_has_lost`) |
+| `old-disks --sync-followers 0` 41404410021: the winner of a switchover was rolled back to before its election, after others had stored its term | The oracle. This is the wait for the last primary, which it expected only for a term with an epoch frame | It uses the last stored term. That widens the precondition of `LastPrimary` |
+| `small-disks` 41104900006: a voter halted with a forked history, with k = 1 | [The product](bug-empty-voter-completes-quorum.md), which could have lost commits | An empty voter counts like an old disk |
 | `indexes` 31400057003: an index was still unswept 120 s after the last commit | The product. A sweep of 38 s was followed by a pause of three times that, on an idle primary | The pause ends 2 s after the last commit |
 
 **Why k = 0 needs a forced promotion after 19 of 100 runs with old disks.** Each is a primary that is rolled back to before its last election. In one history its disk was rolled back in place. In the other, the current disk exists and
