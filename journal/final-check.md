@@ -36,7 +36,7 @@ In 5 of the 23 faults of the log, the id was not found in the files, so no bit f
 Some exports, undos and changes of voters were refused during a fault, mostly because no node served or the backup lacked the LSN.
 
 Two fixes of the database followed 0842063e: that of defect 3, and one for [a voter without a database](simulation.md#sweeps-of-the-new-failover-protocol), which the simulation found and this check did not.
-The author of the first then ran the tool again. The seed of defect 3 passed with its fix, and with both fixes one run for each k passed: 97 faults, 444,885 commits and 14 online repairs.
+The author of the first then ran the tool again. The seed of defect 3 passed with its fix, and with the first of the two changes for the voter, one run for each k passed: 97 faults, 444,885 commits and 14 online repairs.
 
 An earlier harness, which is not in this repository, checked a ledger load with changes of address on d837e66c, once with each k: 53 faults, 2,728,584 commits, 877,956 reads and no violation.
 It offered 20,000 commits/s and achieved about 13,700, outages included. Its wait for five voters was changed to three for k = 1.
